@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.RouteServer;
 import dev.zaffre.broadcast.cache.SectionProtocol;
@@ -17,12 +18,15 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,26 +83,38 @@ public final class ImageDirectory {
      * cancels the builds of subqueries, while those of tables continue for other queries.
      */
     public CompletableFuture<ImageLease> acquire(List<ImageSpec> specs) {
-        return acquire(specs, _ -> cluster.runner());
+        return acquire(specs, (_, _) -> cluster.runner());
     }
 
-    /** {@code subqueryRunners} gives the runner of each subquery, by its image id. */
-    public CompletableFuture<ImageLease> acquire(List<ImageSpec> specs, IntFunction<PlanRunner> subqueryRunners) {
+    /**
+     * A subquery starts once the earlier {@code specs} that it reads are built. {@code subqueryRunners} gives its runner, by its image id
+     * and the descriptors of those.
+     */
+    public CompletableFuture<ImageLease> acquire(
+            List<ImageSpec> specs, BiFunction<Integer, Map<Integer, ImageDescriptor>, PlanRunner> subqueryRunners) {
         CompletableFuture<ImageLease> lease = new CompletableFuture<>();
         CompletableFuture<Void> closed = new CompletableFuture<>();
         Map<Integer, ImageDescriptor> descriptors = new ConcurrentHashMap<>();
-        List<CompletableFuture<Void>> resolutions = new ArrayList<>();
+        Map<Integer, CompletableFuture<Void>> resolutions = new HashMap<>();
         for (ImageSpec spec : specs) {
-            resolutions.add(CompletableFuture.completedFuture(spec)
-                    .thenCompose(_ -> resolve(spec, subqueryRunners, closed))
-                    .thenAccept(descriptor -> descriptors.put(spec.id(), descriptor))
-                    .whenComplete((_, failure) -> {
-                        if (failure != null) {
-                            lease.completeExceptionally(ZaffreException.from(failure));
-                        }
-                    }));
+            Set<Integer> inputIds = new HashSet<>(
+                    spec instanceof QueryImage subquery ? subquery.plan().collectReadImageIds() : Set.of());
+            inputIds.retainAll(resolutions.keySet());
+            IntFunction<PlanRunner> runners = imageId ->
+                    subqueryRunners.apply(imageId, Map.copyOf(Maps.filterKeys(descriptors, inputIds::contains)));
+            resolutions.put(
+                    spec.id(),
+                    CompletableFuture.allOf(
+                                    inputIds.stream().map(resolutions::get).toArray(CompletableFuture[]::new))
+                            .thenCompose(_ -> resolve(spec, runners, closed))
+                            .thenAccept(descriptor -> descriptors.put(spec.id(), descriptor))
+                            .whenComplete((_, failure) -> {
+                                if (failure != null) {
+                                    lease.completeExceptionally(ZaffreException.from(failure));
+                                }
+                            }));
         }
-        var _ = Futures.whenAllEnd(resolutions)
+        var _ = Futures.whenAllEnd(resolutions.values())
                 .thenRun(() -> lease.complete(new ImageLease(descriptors, () -> closed.complete(null))));
         var _ = lease.whenComplete((_, failure) -> {
             if (failure != null) {

@@ -22,10 +22,12 @@ import dev.zaffre.join.JoinIndex;
 import dev.zaffre.join.JoinOperatorFactory;
 import dev.zaffre.join.SelectionCache;
 import dev.zaffre.join.SelectionCache.BuildFilter;
+import dev.zaffre.join.filter.RuntimeFilter;
 import dev.zaffre.join.image.LazyKeyFilter;
 import dev.zaffre.join.image.SectionId;
 import dev.zaffre.join.image.Throttle;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
@@ -144,6 +146,9 @@ public final class ImageStore implements AutoCloseable {
 
     /** Returns the factory of a join, whose operators throw WORKER_LOST if no worker can send the image. */
     public OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
+        if (node.joinType() == JoinType.RUNTIME_FILTER) {
+            return openRuntimeFilter(node, descriptor, fragment);
+        }
         JoinDefinition join = new JoinDefinition(node, descriptor.keys());
         ImageHandle handle = openImage(descriptor, node.imageTypes(), join.findImageColumns(), fragment);
         return new JoinOperatorFactory(
@@ -151,6 +156,11 @@ public final class ImageStore implements AutoCloseable {
                 handle,
                 acquireFilter(node.buildFilter(), node, descriptor),
                 node.buildFilter() == null ? new LazyKeyFilter(fragment.memory()) : null);
+    }
+
+    public RuntimeFilter openRuntimeFilter(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
+        ImageHandle handle = openImage(descriptor, node.imageTypes(), RuntimeFilter.findImageColumns(node), fragment);
+        return new RuntimeFilter(node, handle, fragment.memory());
     }
 
     /**

@@ -53,9 +53,12 @@ final class GroupMeters {
         };
     }
 
-    PlanStatistics getStatistics() {
+    /** {@code removedRowCounts} is a result of {@link ScanStep#getRemovedRowCounts}. */
+    PlanStatistics getStatistics(Map<Integer, Long> removedRowCounts) {
         Map<Integer, StepStatistics> steps = new HashMap<>();
         metersByStep.forEach((stepIndex, meter) -> steps.put(stepIndex, meter.getStatistics()));
+        removedRowCounts.forEach((stepIndex, rowCount) ->
+                steps.merge(stepIndex, StepStatistics.ofRemovedRows(rowCount), StepStatistics::merge));
         return new PlanStatistics(Map.of(group.fragmentId(), steps));
     }
 

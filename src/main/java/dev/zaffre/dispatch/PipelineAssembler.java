@@ -152,7 +152,10 @@ final class PipelineAssembler {
     }
 
     PlanStatistics getStatistics() {
-        return meters.getStatistics();
+        return meters.getStatistics(
+                Iterables.getFirst(sharedFactories, null) instanceof ScanStep scan
+                        ? scan.getRemovedRowCounts()
+                        : Map.of());
     }
 
     int countSplits() {

@@ -36,7 +36,7 @@ public final class StepMeter {
 
     public StepStatistics getStatistics() {
         return new StepStatistics(
-                taskCount, rowCount.get(), byteCount.get(), runNanos.get(), waitNanos.get(), peakMemoryBytes.get());
+                taskCount, rowCount.get(), byteCount.get(), runNanos.get(), waitNanos.get(), peakMemoryBytes.get(), 0);
     }
 
     private final class MeteredOperator implements Operator {

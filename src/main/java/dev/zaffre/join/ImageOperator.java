@@ -10,12 +10,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Blocks until an image is loaded, and then delegates to an operator that reads it. */
-final class ImageOperator implements Operator {
+public final class ImageOperator implements Operator {
     private final ImageHandle handle;
     private final Function<Image, Operator> delegateFactory;
     private @Nullable Operator delegate;
 
-    ImageOperator(ImageHandle handle, Function<Image, Operator> delegateFactory) {
+    public ImageOperator(ImageHandle handle, Function<Image, Operator> delegateFactory) {
         this.handle = handle;
         this.delegateFactory = delegateFactory;
     }

@@ -36,6 +36,7 @@ public record JoinOperatorFactory(
                 new ExistenceJoinOperator(join.node(), image.index(), finder, context);
             case MATCHED_ROWS ->
                 new MatchedRowsOperator(join.node(), image.index().getRowCount(), finder, context);
+            case RUNTIME_FILTER -> throw new IllegalArgumentException("A runtime filter has no index to probe");
         };
     }
 }

@@ -53,7 +53,9 @@ record RowSelection(
         boolean isSelective =
                 rowCount >= MIN_KEY_FILTER_ROW_COUNT && selectedCount <= rowCount / MIN_KEY_FILTER_REDUCTION;
         return new RowSelection(
-                null, isSelective ? new KeyFilter(image.index(), rowBitmap, selectedCount, memory) : null, rowBitmap);
+                null,
+                isSelective ? KeyFilter.filterIndex(image.index(), rowBitmap, selectedCount, memory) : null,
+                rowBitmap);
     }
 
     /** Returns whether the selection replaces the filter. */

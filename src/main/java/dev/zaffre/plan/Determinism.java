@@ -125,6 +125,7 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
                     PlanNode.RecursionStart _,
                     PlanNode.RecursionEnd _,
                     PlanNode.ImageRows _,
+                    PlanNode.BuildRuntimeFilter _,
                     PlanNode.PartitionedJoin _ -> reorderRows(/* isDeterministic= */ true);
             default -> reorderRows(/* isDeterministic= */ false);
         };
@@ -146,7 +147,7 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
     /** The copies of a probe row share its volatile values, which another attempt would replace in only the later ones. */
     private static boolean mayRepeatProbeRows(QueryPlan plan, PlanNode.BroadcastJoin join) {
         return switch (join.joinType()) {
-            case LEFT_ANY, SEMI, ANTI, MARK, NULL_AWARE_MARK -> false;
+            case LEFT_ANY, SEMI, ANTI, MARK, NULL_AWARE_MARK, RUNTIME_FILTER -> false;
             case INNER, LEFT, MATCHED_ROWS ->
                 plan.images().stream()
                         .filter(image -> image.id() == join.imageId())

@@ -20,5 +20,10 @@ public enum JoinType {
      * Nothing for each row. At its end, a task emits a bitmap of the build rows that matched, as (word index, bits)
      * BIGINT pairs, for {@link PlanNode.ImageRows}.
      */
-    MATCHED_ROWS
+    MATCHED_ROWS,
+    /**
+     * The probe row, if its keys may be among those from which {@link PlanNode.BuildRuntimeFilter} has built the image. Other rows may
+     * pass too. Since cluster version 12.
+     */
+    RUNTIME_FILTER
 }

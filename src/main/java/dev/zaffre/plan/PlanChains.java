@@ -103,6 +103,9 @@ public final class PlanChains {
             case PlanNode.GroupSort sort -> new PlanNode.GroupSort(input, sort.groupColumn(), sort.order());
             case PlanNode.AssignBucket bucket -> new PlanNode.AssignBucket(input, bucket.keys(), bucket.bucketCount());
             case PlanNode.AssignRange range -> new PlanNode.AssignRange(input, range.order(), range.bounds());
+            case PlanNode.BuildRuntimeFilter build ->
+                new PlanNode.BuildRuntimeFilter(
+                        input, build.maxWordCount(), build.isPartitioned(), build.isDroppable());
             case PlanNode.Export export -> new PlanNode.Export(input, export.spec());
             case PlanNode.TableWrite write -> new PlanNode.TableWrite(input, write.spec());
         };

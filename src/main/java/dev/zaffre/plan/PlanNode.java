@@ -173,7 +173,7 @@ public sealed interface PlanNode {
             List<Type> probeTypes = select(input.getOutputTypes(), probeOutputs);
             return switch (joinType) {
                 case INNER, LEFT, LEFT_ANY -> concatenate(probeTypes, select(imageTypes, buildOutputs));
-                case SEMI, ANTI -> probeTypes;
+                case SEMI, ANTI, RUNTIME_FILTER -> probeTypes;
                 case MARK, NULL_AWARE_MARK -> concatenate(probeTypes, List.of(Type.BOOLEAN));
                 case MATCHED_ROWS -> List.of(Type.BIGINT, Type.BIGINT);
             };
@@ -379,6 +379,25 @@ public sealed interface PlanNode {
         @Override
         public List<Type> getOutputTypes() {
             return List.of(Type.VARBINARY);
+        }
+    }
+
+    /**
+     * Emits the image of a {@link JoinType#RUNTIME_FILTER} of its input rows, which are keys: the bounds of the integer keys, a BIGINT
+     * offset and a VARBINARY page. Since cluster version 12.
+     *
+     * @param maxWordCount bounds the size of the filter, in words of 64 bits
+     * @param isPartitioned whether several tasks each get a part of the keys, and fill a Bloom filter of exactly that size
+     * @param isDroppable whether a task may stop applying the filter, so that only some rows of a key pass
+     */
+    record BuildRuntimeFilter(PlanNode input, int maxWordCount, boolean isPartitioned, boolean isDroppable)
+            implements PlanNode {
+        /** With more, a Bloom filter passes over 15% of the other keys. */
+        public static final int MAX_KEYS_PER_WORD = 16;
+
+        @Override
+        public List<Type> getOutputTypes() {
+            return concatenate(input.getOutputTypes(), List.of(Type.BIGINT, Type.VARBINARY));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.plan;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Interval;
+import dev.zaffre.common.Units;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
@@ -87,6 +88,13 @@ public final class PlanPrinter {
             case PlanNode.RecursionEnd _ -> "RecursionEnd";
             case PlanNode.RandomColumn _ -> "RandomColumn";
             case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
+            case PlanNode.BroadcastJoin join
+            when join.joinType() == JoinType.RUNTIME_FILTER ->
+                "RuntimeFilter image=" + join.imageId() + " keys=" + join.probeKeys() + " outputs="
+                        + join.probeOutputs();
+            case PlanNode.BuildRuntimeFilter build ->
+                "BuildRuntimeFilter " + (build.isPartitioned() ? "size=" : "max_size=")
+                        + Units.formatSize((long) Long.BYTES * build.maxWordCount());
             case PlanNode.BroadcastJoin join ->
                 "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + formatJoinOptions(join);
             case PlanNode.ImageRows rows ->

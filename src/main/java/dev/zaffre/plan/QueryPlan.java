@@ -63,6 +63,26 @@ public record QueryPlan(
         return names;
     }
 
+    /** Returns the ids of the images that the fragments of this plan and of its subqueries read. */
+    public Set<Integer> collectReadImageIds() {
+        Set<Integer> ids = new HashSet<>();
+        for (Fragment fragment : fragments) {
+            for (PlanNode step : fragment.listSteps()) {
+                if (step instanceof PlanNode.BroadcastJoin join) {
+                    ids.add(join.imageId());
+                } else if (step instanceof PlanNode.ImageRows rows) {
+                    ids.add(rows.imageId());
+                }
+            }
+        }
+        for (ImageSpec image : images) {
+            if (image instanceof ImageSpec.QueryImage query) {
+                ids.addAll(query.plan().collectReadImageIds());
+            }
+        }
+        return ids;
+    }
+
     /** Returns the plan that the workers run. */
     public QueryPlan getExecutedPlan() {
         return analyzedPlan == null ? this : analyzedPlan;

@@ -63,6 +63,7 @@ public final class QueryPlanner {
                         configuration.get(SqlSettings.SORT_STRATEGY),
                         configuration.get(SqlSettings.PARTITIONED_JOIN_ROWS),
                         maxImageSize,
+                        configuration.get(SqlSettings.FORCE_RUNTIME_FILTERS),
                         /* avoidsBroadcasts= */ false),
                 configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
                 configuration.get(SqlSettings.CACHE_SIZE),
@@ -299,7 +300,9 @@ public final class QueryPlanner {
                 query.names(),
                 query.isVolatile(),
                 query.repeatability());
-        Relation optimized = new Optimizer(inputs.planning()).optimize(rewritten);
+        Optimizer optimizer = new Optimizer(inputs.planning());
+        Relation optimized =
+                optimizer.addRuntimeFilters(optimizer.optimize(rewritten), fragmenterOptions.forcesRuntimeFilters());
         return new Fragmenter(inputs.planning(), fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
     }

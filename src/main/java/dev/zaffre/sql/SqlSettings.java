@@ -22,10 +22,14 @@ public final class SqlSettings {
             0,
             Integer.MAX_VALUE,
             _ -> 200_000);
+    public static final Setting<Boolean> FORCE_RUNTIME_FILTERS = Setting.ofBoolean(
+            "planner.force_runtime_filters",
+            "Whether joins get runtime filters whatever they cost. It slows small queries down, and serves to test the filters on them.",
+            false);
     public static final Setting<Integer> CACHE_SIZE = Setting.ofInteger(
             "planner.cache_size", "Plans that a coordinator keeps by their SQL text.", 0, 1_000_000, _ -> 4_096);
     public static final List<Setting<?>> ALL =
-            List.of(SORT_STRATEGY, SHARED_IMAGE_ROW_LIMIT, PARTITIONED_JOIN_ROWS, CACHE_SIZE);
+            List.of(SORT_STRATEGY, SHARED_IMAGE_ROW_LIMIT, PARTITIONED_JOIN_ROWS, FORCE_RUNTIME_FILTERS, CACHE_SIZE);
 
     private SqlSettings() {}
 }

@@ -41,7 +41,12 @@ public record SubqueryBounds(
     private static final double MAX_RETAINED_FRACTION = 0.9;
 
     public static boolean mayNarrowScans(QueryPlan plan) {
-        return plan.images().stream().anyMatch(ImageSpec.QueryImage.class::isInstance);
+        // The image of a runtime filter may belong to an enclosing plan.
+        return plan.images().stream().anyMatch(ImageSpec.QueryImage.class::isInstance)
+                || plan.fragments().stream()
+                        .flatMap(fragment -> fragment.listSteps().stream())
+                        .anyMatch(step -> step instanceof PlanNode.BroadcastJoin join
+                                && join.joinType() == JoinType.RUNTIME_FILTER);
     }
 
     public QueryPlan narrowScans(QueryPlan plan) {
@@ -140,7 +145,9 @@ public record SubqueryBounds(
 
     /** Returns the comparisons that every emitted row passes, each with its operands in both orders. */
     private static Stream<Call> listComparisons(PlanNode.BroadcastJoin join) {
-        if (join.joinType() != JoinType.INNER && join.joinType() != JoinType.SEMI) {
+        if (join.joinType() != JoinType.INNER
+                && join.joinType() != JoinType.SEMI
+                && join.joinType() != JoinType.RUNTIME_FILTER) {
             return Stream.empty();
         }
         List<Type> probeTypes = join.input().getOutputTypes();

@@ -9,6 +9,7 @@ import dev.zaffre.execution.ColumnMapper;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.join.JoinDefinition;
 import dev.zaffre.join.JoinIndex;
+import dev.zaffre.join.filter.RuntimeFilter;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -21,6 +22,7 @@ import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.scan.DerivedColumn;
 import dev.zaffre.storage.scan.FingerprintMapper;
+import dev.zaffre.storage.scan.ScanKeyFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -46,6 +48,7 @@ final class JoinedScan {
     private final Map<Integer, Integer> fingerprintIndexes = new HashMap<>();
 
     private final List<DerivedColumn> derivedColumns = new ArrayList<>();
+    private final List<ScanKeyFilter> keyFilters = new ArrayList<>();
     private List<Integer> outputs;
 
     JoinedScan(PlanNode.Scan scan) {
@@ -122,6 +125,13 @@ final class JoinedScan {
             }
         }
         outputs = joinOutputs;
+    }
+
+    /** Makes the scan emit what the runtime filter {@code step} would emit for the scan's rows. */
+    void absorbFilter(BroadcastJoin step, RuntimeFilter filter) {
+        keyFilters.add(
+                new ScanKeyFilter(step.probeKeys().stream().map(outputs::get).toList(), filter::createProbe));
+        outputs = step.probeOutputs().stream().map(outputs::get).toList();
     }
 
     /** Returns whether {@code join}, which follows the scan, compares columns to choose among the rows of a key in a stored table. */
@@ -205,6 +215,10 @@ final class JoinedScan {
                 columns,
                 Expressions.combineConjuncts(conjuncts),
                 outputs);
+    }
+
+    List<ScanKeyFilter> getKeyFilters() {
+        return keyFilters;
     }
 
     List<DerivedColumn> getDerivedColumns() {

@@ -13,6 +13,7 @@ import dev.zaffre.exchange.SendMode;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.join.filter.FilterBuildOperator;
 import dev.zaffre.join.partition.PartitionedJoinOperator;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -52,6 +53,7 @@ record WorkerBindings(
             case PlanNode.ImageRows rows ->
                 services.images().createImageRowsFactory(rows, getImage(rows.imageId()), fragment);
             case PlanNode.PartitionedJoin join -> context -> new PartitionedJoinOperator(join, context);
+            case PlanNode.BuildRuntimeFilter build -> context -> new FilterBuildOperator(build, context);
             case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
             case PlanNode.LookupJoin join ->

@@ -248,7 +248,7 @@ class ImageDirectoryTest {
             return CompletableFuture.failedFuture(new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping"));
         };
 
-        assertThat(cluster.directory.acquire(List.of(table.createSubquerySpec(KEY)), _ -> runner))
+        assertThat(cluster.directory.acquire(List.of(table.createSubquerySpec(KEY)), (_, _) -> runner))
                 .isCompletedExceptionally();
         assertThat(runCount).hasValue(3);
     }

@@ -65,7 +65,7 @@ class RandomJoinTest {
             random = new Random(seed * 0x9E3779B97F4A7C15L);
             // The match of LEFT_ANY is arbitrary.
             List<JoinType> joinTypes = Stream.of(JoinType.values())
-                    .filter(type -> type != JoinType.LEFT_ANY)
+                    .filter(type -> type != JoinType.LEFT_ANY && type != JoinType.RUNTIME_FILTER)
                     .toList();
             joinType = joinTypes.get(random.nextInt(joinTypes.size()));
             boolean isNullAware = joinType == JoinType.NULL_AWARE_MARK;
@@ -161,7 +161,8 @@ class RandomJoinTest {
                     imageRows.stream().filter(row -> matches(probeRow, row)).toList();
             return switch (joinType) {
                 case INNER, MATCHED_ROWS -> matches;
-                case LEFT_ANY -> throw new IllegalStateException("LEFT_ANY has no single expected result");
+                case LEFT_ANY, RUNTIME_FILTER ->
+                    throw new IllegalStateException(joinType + " has no single expected result");
                 case LEFT -> matches.isEmpty() ? List.of(Collections.nCopies(types.size(), null)) : matches;
                 case SEMI, ANTI -> matches.isEmpty() == (joinType == JoinType.ANTI) ? List.of(List.of()) : List.of();
                 case MARK -> List.of(List.of(!matches.isEmpty()));

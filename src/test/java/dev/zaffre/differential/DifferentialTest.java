@@ -63,8 +63,8 @@ class DifferentialTest {
     @ParameterizedTest(name = "batch size {0}, {1} workers, {3}")
     @CsvSource(textBlock = """
             1,    2, false, exchange.rows_per_task=100
-            3,    5, false, exchange.rows_per_task=1 exchange.fan_in=2 exchange.max_partitions=4 exchange.max_streams=3 sort.strategy=merge coordinator.max_listed_splits=0 planner.partitioned_join_rows=0 query.hedging=always
-            64,   3, false, exchange.rows_per_task=10 exchange.max_streams=2 sort.strategy=range planner.shared_image_row_limit=0
+            3,    5, false, exchange.rows_per_task=1 exchange.fan_in=2 exchange.max_partitions=4 exchange.max_streams=3 sort.strategy=merge coordinator.max_listed_splits=0 planner.partitioned_join_rows=0 query.hedging=always planner.force_runtime_filters=true
+            64,   3, false, exchange.rows_per_task=10 exchange.max_streams=2 sort.strategy=range planner.shared_image_row_limit=0 planner.force_runtime_filters=true
             16,   6, false, exchange.rows_per_task=3 exchange.fan_in=3 exchange.max_partitions=5 sort.strategy=range planner.partitioned_join_rows=0
             4096, 3, true,  sort.strategy=auto
             1024, 1, true,  worker.memory_limit=16MB

@@ -28,7 +28,7 @@ class StepMeterTest {
         StepMeter meter = new StepMeter(1, false);
 
         assertThat(harness.run(meter.meterOperators(SOURCE, true))).hasSize(10);
-        assertThat(meter.getStatistics()).isEqualTo(new StepStatistics(1, 10, 0, 0, 0, 0));
+        assertThat(meter.getStatistics()).isEqualTo(new StepStatistics(1, 10, 0, 0, 0, 0, 0));
     }
 
     @Test

@@ -77,6 +77,7 @@ public final class RetailCatalog implements Catalog {
 
     boolean knowsUniqueKeys = true;
     int workerCount = 300;
+    int clusterVersion = Integer.MAX_VALUE;
     List<String> hashColumns = List.of();
     long candidateRowCount = Long.MAX_VALUE;
 
@@ -101,6 +102,11 @@ public final class RetailCatalog implements Catalog {
     @Override
     public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
         return knowsUniqueKeys && columnNames.contains(table.name() + "_id");
+    }
+
+    @Override
+    public boolean supportsVersion(int version) {
+        return version <= clusterVersion;
     }
 
     @Override

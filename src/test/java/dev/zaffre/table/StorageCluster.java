@@ -396,6 +396,7 @@ public final class StorageCluster implements AutoCloseable {
         return new ScanFactory(
                 scan,
                 List.of(),
+                List.of(),
                 null,
                 storage.resolveSplits(splits),
                 /* laneCount= */ 1,

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.stage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
@@ -31,7 +32,7 @@ final class PlanImages {
     private final PlanMonitor monitor;
     private final Runnable outageCheck;
 
-    /** The snapshots of the enclosing plans, which hold their leases. */
+    /** The snapshots and runtime filters of the enclosing plans, which hold their leases. */
     private final Map<Integer, ImageDescriptor> inheritedImages;
 
     private final List<ImageLease> leases = new ArrayList<>();
@@ -58,16 +59,10 @@ final class PlanImages {
             return CompletableFuture.completedFuture(null);
         }
         List<TableImage> tables = listVerifiedTables();
-        CompletableFuture<?> acquisition = acquireLease(List.copyOf(tables)).thenRun(() -> verifyUniqueKeys(tables));
-        for (ImageSpec spec : specs) {
-            if (isSnapshot(spec)) {
-                acquisition = acquisition.thenCompose(_ -> acquireLease(List.of(spec)));
-            }
-        }
-        return acquisition
-                .thenCompose(_ -> acquireLease(specs.stream()
-                        .filter(spec -> !isSnapshot(spec) && !tables.contains(spec))
-                        .toList()))
+        return acquireLease(List.copyOf(tables))
+                .thenRun(() -> verifyUniqueKeys(tables))
+                .thenCompose(_ -> acquireLease(
+                        specs.stream().filter(spec -> !tables.contains(spec)).toList()))
                 .whenComplete((_, failure) -> {
                     // A failure may stem from the loss of an image of an earlier lease.
                     if (failure != null) {
@@ -143,16 +138,19 @@ final class PlanImages {
         if (stageSpecs.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        Map<Integer, ImageDescriptor> snapshots = getDescriptors();
+        Map<Integer, ImageDescriptor> earlierImages = getDescriptors();
         long startNanos = services.clock().getNanos();
         CompletableFuture<ImageLease> acquisition = services.images()
                 .acquire(
                         stageSpecs,
-                        imageId -> new BuildRunner(
+                        (imageId, inputImages) -> new BuildRunner(
                                 services,
                                 scope.getOwner(),
                                 monitor.getSubqueryMonitor(imageId),
-                                snapshots,
+                                ImmutableMap.<Integer, ImageDescriptor>builder()
+                                        .putAll(earlierImages)
+                                        .putAll(inputImages)
+                                        .buildOrThrow(),
                                 _ -> scope.getRetries(),
                                 scope::addBuild));
         return scope.await(acquisition, outageCheck).whenComplete((lease, failure) -> {

@@ -45,7 +45,7 @@ public final class LazyKeyFilter {
         }
         Buffer allRows = memory.allocate(Bitmaps.getSize(rowCount));
         allRows.fill((byte) -1);
-        filter = new KeyFilter(index, allRows, rowCount, memory);
+        filter = KeyFilter.filterIndex(index, allRows, rowCount, memory);
         memory.free(allRows);
     }
 }

@@ -33,6 +33,7 @@ public final class ColumnRegistry {
     private final BitSet partialIds = new BitSet();
     private final BitSet hiddenIds = new BitSet();
     private boolean hasNestedBarrier;
+    private boolean hasBarrier;
     private final Map<ColumnReference, Integer> modifiers = new HashMap<>();
     private final ListMultimap<Expression, Expression> mergedValues = ArrayListMultimap.create();
     private boolean tracksModifiers;
@@ -85,6 +86,15 @@ public final class ColumnRegistry {
     /** Records that a view may exclude rows from the result of another view's barrier, which then does not protect them. */
     public void markNestedBarrier() {
         hasNestedBarrier = true;
+    }
+
+    /** Records that the plan had a barrier that does not {@linkplain ViewBarriers#allowsReductions allow reductions}. */
+    public void markBarrier() {
+        hasBarrier = true;
+    }
+
+    public boolean hasBarrier() {
+        return hasBarrier;
     }
 
     public boolean hasNestedBarrier() {

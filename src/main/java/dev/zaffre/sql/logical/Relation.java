@@ -165,6 +165,20 @@ public sealed interface Relation {
         }
     }
 
+    /**
+     * The rows of {@code input}, without some whose {@code keys} are not in {@code source}, which a later join would drop.
+     *
+     * @param retainedFraction an estimate, which that of the node omits because the join's includes it
+     * @param joinCount the joins between it and that one
+     */
+    record RuntimeFilter(
+            Relation input, List<Expression> keys, KeySource source, double retainedFraction, int joinCount)
+            implements Relation {
+        public RuntimeFilter withInput(Relation newInput) {
+            return new RuntimeFilter(newInput, keys, source, retainedFraction, joinCount);
+        }
+    }
+
     /** One row for each group. The keys keep their ids. */
     record Aggregate(Relation input, List<ColumnReference> keys, Map<ColumnReference, Aggregation> aggregations)
             implements Relation {

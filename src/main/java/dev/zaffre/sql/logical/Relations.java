@@ -104,6 +104,7 @@ public final class Relations {
                     Relation.Recursion _,
                     Relation.RecursiveReference _ -> List.of();
             case Filter filter -> List.of(filter.input());
+            case Relation.RuntimeFilter filter -> List.of(filter.input());
             case Barrier barrier -> List.of(barrier.input());
             case Extend extend -> List.of(extend.input());
             case RandomColumn random -> List.of(random.input());
@@ -126,6 +127,7 @@ public final class Relations {
                     Snapshot _,
                     Relation.Recursion _,
                     Relation.RecursiveReference _ -> relation;
+            case Relation.RuntimeFilter filter -> filter.withInput(mapper.apply(filter.input()));
             case Barrier barrier -> new Barrier(mapper.apply(barrier.input()), barrier.hidesRows());
             case Filter filter -> new Filter(mapper.apply(filter.input()), filter.conjuncts());
             case Extend extend -> new Extend(mapper.apply(extend.input()), extend.assignments());
@@ -192,6 +194,7 @@ public final class Relations {
             case Snapshot snapshot -> findIds(snapshot.columns());
             case Relation.Recursion recursion -> findIds(recursion.columns());
             case Relation.RecursiveReference reference -> findIds(reference.columns());
+            case Relation.RuntimeFilter filter -> findOutputs(filter.input());
             case Barrier barrier -> findOutputs(barrier.input());
             case Filter filter -> findOutputs(filter.input());
             case RandomColumn random -> unite(findOutputs(random.input()), findColumns(random.column()));
@@ -231,6 +234,7 @@ public final class Relations {
                     Relation.Recursion _,
                     Relation.RecursiveReference _ -> List.of();
             case Filter filter -> filter.conjuncts();
+            case Relation.RuntimeFilter filter -> filter.keys();
             case Relation.Unnest unnest -> List.of(unnest.source());
             case Extend extend -> List.copyOf(extend.assignments().values());
             case Join join -> join.conditions();
@@ -259,7 +263,7 @@ public final class Relations {
         return switch (relation) {
             case Sort sort when !sort.order().isEmpty() -> sort.order();
             case Relation.Unnest unnest -> findOrder(unnest.input());
-            case Sort _, Filter _, Extend _, RandomColumn _, Barrier _ ->
+            case Sort _, Filter _, Extend _, RandomColumn _, Barrier _, Relation.RuntimeFilter _ ->
                 findOrder(listInputs(relation).getFirst());
             case Window window
             when window.partitionKeys().isEmpty() && window.order().isEmpty() ->

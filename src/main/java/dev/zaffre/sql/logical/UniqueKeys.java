@@ -47,6 +47,7 @@ public record UniqueKeys(Catalog catalog) {
             }
             case Values values -> values.rows().size() <= 1;
             case Relation.Generated generated -> generated.groupIndexes().isEmpty();
+            case Relation.RuntimeFilter filter -> isUnique(filter.input(), columns);
             case Barrier barrier -> isUnique(barrier.input(), columns);
             case Filter filter -> isUnique(filter.input(), columns);
             case Extend extend -> isUnique(extend.input(), columns);

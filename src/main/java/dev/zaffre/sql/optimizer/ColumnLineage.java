@@ -101,7 +101,11 @@ final class ColumnLineage {
             case Relation.Values _, Relation.Generated _, Relation.Recursion _ ->
                 links.add(Relations.findOutputs(node));
             case Relation.RandomColumn random -> addLink(random.column(), Relations.findIds(random.fields()));
-            case Relation.Sort _, Relation.Barrier _, Relation.Snapshot _, Relation.RecursiveReference _ -> {}
+            case Relation.Sort _,
+                    Relation.Barrier _,
+                    Relation.RuntimeFilter _,
+                    Relation.Snapshot _,
+                    Relation.RecursiveReference _ -> {}
         }
     }
 

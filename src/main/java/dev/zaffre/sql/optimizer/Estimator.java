@@ -217,6 +217,7 @@ public final class Estimator {
             case Relation.Recursion recursion -> ROWS_PER_ANCHOR_ROW * estimateRowCount(recursion.anchor());
             case Relation.RecursiveReference _ -> RECURSIVE_REFERENCE_ROW_COUNT;
             case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
+            case Relation.RuntimeFilter filter -> estimateRowCount(filter.input());
             case Barrier barrier -> estimateRowCount(barrier.input());
             case Extend extend -> estimateRowCount(extend.input());
             case RandomColumn random -> estimateRowCount(random.input());

@@ -122,6 +122,7 @@ final class LookupVersions {
                     Relation.Recursion _,
                     Relation.RecursiveReference _,
                     Relation.Barrier _,
+                    Relation.RuntimeFilter _,
                     Relation.Filter _,
                     Relation.Extend _,
                     Relation.RandomColumn _,

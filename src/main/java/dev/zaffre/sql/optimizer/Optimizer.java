@@ -37,6 +37,12 @@ public final class Optimizer {
         return runPasses(root, listLookupPasses(query, new LookupVersions(root, estimator)));
     }
 
+    /** Applies the last pass to a result of {@link #optimize}. {@code isForced} is the value of {@code planner.force_runtime_filters}. */
+    public Relation addRuntimeFilters(Relation root, boolean isForced) {
+        return runPasses(
+                root, List.of(allow(OptimizerRule.RUNTIME_FILTERS, new RuntimeFilters(context, isForced)::addFilters)));
+    }
+
     /** Optimizes {@code root}, except for the rows of its snapshots, and for the versions of its lookups. */
     public Relation applyRewrites(Relation root) {
         return runPasses(root, Relations.concatenate(listPlacementPasses(), listLaterPasses()));
@@ -71,9 +77,9 @@ public final class Optimizer {
                         OptimizerRule.LATE_MATERIALIZATION,
                         new LateMaterialization(columns, estimator, uniqueKeys, joinPolicy)::rewrite),
                 allow(
-                        OptimizerRule.SEMI_JOIN_REDUCTION,
-                        new SemiJoinReduction(columns, estimator, uniqueKeys, joinPolicy)::rewrite),
-                require("barrier_removal", root -> removeBarriers(root, _ -> true)),
+                        OptimizerRule.DIMENSION_MATCHES,
+                        new DimensionMatches(columns, estimator, uniqueKeys, joinPolicy)::rewrite),
+                require("barrier_removal", this::removeRemainingBarriers),
                 allow(OptimizerRule.LATE_GROUP_KEYS, new LateGroupKeys(columns, estimator)::rewrite),
                 allow(OptimizerRule.SEPARATE_DISTINCTS, new SeparateDistincts(estimator, joinPolicy)::rewrite),
                 allow(OptimizerRule.ENUMERATED_FILTERS, new EnumeratedFilters(columns, estimator)::rewrite),
@@ -121,6 +127,13 @@ public final class Optimizer {
             }
         }
         return plan;
+    }
+
+    private Relation removeRemainingBarriers(Relation root) {
+        if (Relations.containsNode(root, ViewBarriers::hidesRows)) {
+            columns.markBarrier();
+        }
+        return removeBarriers(root, _ -> true);
     }
 
     private static Relation removeBarriers(Relation relation, Predicate<Barrier> isRemoved) {

@@ -60,9 +60,13 @@ public final class Fragmenter {
      * @param avoidsBroadcasts whether every join that may have a large build side is partitioned, whatever its estimate
      */
     public record Options(
-            SortStrategy sortStrategy, int partitionedJoinRowCount, long maxImageSize, boolean avoidsBroadcasts) {
+            SortStrategy sortStrategy,
+            int partitionedJoinRowCount,
+            long maxImageSize,
+            boolean forcesRuntimeFilters,
+            boolean avoidsBroadcasts) {
         public Options avoidBroadcasts() {
-            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, true);
+            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, forcesRuntimeFilters, true);
         }
     }
 
@@ -92,10 +96,11 @@ public final class Fragmenter {
 
     /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
     public QueryPlan createPlan(Relation root, List<ColumnReference> outputs, List<String> names) {
-        return TieBreaker.breakTies(buildPlan(root, plan(root, outputs).select(outputs), names));
+        return TieBreaker.breakTies(
+                buildPlan(estimator.estimateRowCount(root), plan(root, outputs).select(outputs), names));
     }
 
-    private QueryPlan buildPlan(Relation root, RowStream rows, List<String> names) {
+    private QueryPlan buildPlan(double rowCount, RowStream rows, List<String> names) {
         List<ColumnReference> outputs = rows.layout();
         return builder.build(
                 rows,
@@ -103,17 +108,26 @@ public final class Fragmenter {
                         .mapToObj(index ->
                                 new Column(names.get(index), outputs.get(index).type()))
                         .toList(),
-                estimator.estimateRowCount(root),
+                rowCount,
                 outputs.stream().mapToLong(estimator::estimateSize).sum());
     }
 
     /** Returns the separate plan of a query image. */
     QueryPlan createNestedPlan(Relation root, List<ColumnReference> outputs) {
-        Fragmenter nested = new Fragmenter(context, options, builder.createNested(), true);
-        return nested.buildPlan(
-                root,
-                nested.plan(root, outputs).select(outputs),
-                outputs.stream().map(column -> "column" + column.index()).toList());
+        Fragmenter nested = createNested();
+        return nested.buildNestedPlan(nested.plan(root, outputs).select(outputs), estimator.estimateRowCount(root));
+    }
+
+    /** Returns a fragmenter for the plan of a query image, which {@link #buildNestedPlan} completes. */
+    Fragmenter createNested() {
+        return new Fragmenter(context, options, builder.createNested(), true);
+    }
+
+    QueryPlan buildNestedPlan(RowStream rows, double rowCount) {
+        return buildPlan(
+                rowCount,
+                rows,
+                rows.layout().stream().map(column -> "column" + column.index()).toList());
     }
 
     /** Returns the rows of {@code relation} with the {@code required} columns, in any order. */
@@ -135,6 +149,7 @@ public final class Fragmenter {
                         estimator.estimateRowCount(rows),
                         required);
             case Relation.Barrier barrier -> planNode(barrier.input(), required);
+            case Relation.RuntimeFilter filter -> new RuntimeFilterPlanner(this).plan(filter, required);
             case Snapshot snapshot -> planSnapshot(snapshot, required);
             case Relation.Recursion recursion -> planRecursion(recursion).select(required);
             case Relation.RecursiveReference reference ->

@@ -12,6 +12,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.FilterCosts;
 import java.util.List;
 import java.util.Set;
 
@@ -121,11 +122,14 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
                 hasReliableEstimate() ? Math.min(estimator.estimateWorkerCount(join), MAX_USEFUL_WORKER_COUNT) : 1;
         return buildRowCount >= minRowCount
                 && buildRowCount <= MAX_ROWS_PER_KEY * keyCount
-                && estimator.estimateRowCount(join.left()) / workerCount <= BROADCAST_COST_PER_ROW * buildRowCount;
+                && estimator.estimateRowCount(join.left())
+                                * FilterCosts.estimateRetainedFraction(join.left())
+                                / workerCount
+                        <= BROADCAST_COST_PER_ROW * buildRowCount;
     }
 
     private double estimateBuildRowCount() {
-        return fragmenter.estimator.estimateRowCount(join.right());
+        return fragmenter.estimator.estimateRowCount(join.right()) * FilterCosts.estimateRetainedFraction(join.right());
     }
 
     private double estimateImageSize(double rowCount) {

@@ -76,6 +76,10 @@ final class JoinPlanner {
             return planPartitionedInOrder(type);
         }
         BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
+        return fragmenter.builder.planWithBuildSide(join.right(), build, () -> planBroadcast(type, build));
+    }
+
+    private RowStream planBroadcast(JoinType type, BuildSide build) {
         if (type == JoinType.MATCHED_ROWS) {
             return planImageRows(columns -> fragmenter.plan(join.left(), columns), build);
         }

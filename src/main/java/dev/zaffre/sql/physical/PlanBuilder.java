@@ -11,13 +11,19 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.logical.KeySource;
+import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Snapshot;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -34,10 +40,17 @@ final class PlanBuilder {
     /** Shared with nested plans. */
     private final PartCounts counts;
 
-    /** The builder of the query's own plan, which holds the images of the snapshots. */
+    /** The builder of the query's own plan, which holds the images that other plans read. */
     private final PlanBuilder outermost;
 
     private final IdentityHashMap<Snapshot, Integer> imageIdsBySnapshot = new IdentityHashMap<>();
+
+    private final Map<Object, Integer> imageIdsByFilter = new HashMap<>();
+
+    /** The broadcast joins whose left sides are being planned, from the innermost. */
+    private final Deque<OpenJoin> openJoins = new ArrayDeque<>();
+
+    private record OpenJoin(Relation right, BuildSide build, PlanBuilder builder) {}
 
     private static final class PartCounts {
         int imageCount;
@@ -90,6 +103,42 @@ final class PlanBuilder {
             outermost.imageIdsBySnapshot.put(snapshot, imageId);
         }
         return imageId;
+    }
+
+    /** Returns the id of the image of the runtime filter {@code key}, which it adds with {@code planFilter} on the first call. */
+    int addRuntimeFilter(Object key, Supplier<QueryPlan> planFilter) {
+        Integer imageId = outermost.imageIdsByFilter.get(key);
+        if (imageId == null) {
+            QueryPlan plan = planFilter.get();
+            imageId = outermost.addImage(id -> new ImageSpec.QueryImage(id, plan, List.of()));
+            outermost.imageIdsByFilter.put(key, imageId);
+        }
+        return imageId;
+    }
+
+    /** Runs {@code planJoin}, whose runtime filters may read {@code build}, the image of {@code right}. */
+    RowStream planWithBuildSide(Relation right, BuildSide build, Supplier<RowStream> planJoin) {
+        outermost.openJoins.push(new OpenJoin(right, build, this));
+        RowStream rows = planJoin.get();
+        outermost.openJoins.pop();
+        return rows;
+    }
+
+    /** Returns the private image of the build side of {@code source}, if it has one, and makes it readable for all plans. */
+    @SuppressWarnings("ReferenceEquality") // An equal relation may give other rows.
+    @Nullable
+    BuildSide findBuildSide(KeySource source) {
+        for (OpenJoin join : outermost.openJoins) {
+            if (join.right() == source.getBuildSide() && join.build().layout().containsAll(source.getKeys())) {
+                Predicate<ImageSpec> isBuild = image -> image instanceof ImageSpec.QueryImage
+                        && image.id() == join.build().imageId();
+                if (join.builder() != outermost) {
+                    outermost.images.addAll(Relations.extract(join.builder().images, isBuild));
+                }
+                return outermost.images.stream().anyMatch(isBuild) ? join.build() : null;
+            }
+        }
+        return null;
     }
 
     /** Ends the fragments of {@code input} with {@code output}, and starts the fragment that reads them. */

@@ -40,6 +40,7 @@ public final class ScanFactory implements OperatorFactory {
     private final PlanNode.Scan scan;
 
     private final List<DerivedColumn> derivedColumns;
+    private final List<ScanKeyFilter> keyFilters;
     private final List<ScanCondition> conditions;
     private final SplitQueue splits;
     private final @Nullable TopNThreshold threshold;
@@ -54,6 +55,7 @@ public final class ScanFactory implements OperatorFactory {
     public ScanFactory(
             PlanNode.Scan scan,
             List<DerivedColumn> derivedColumns,
+            List<ScanKeyFilter> keyFilters,
             @Nullable TopNThreshold threshold,
             List<ScanSplit> splits,
             int laneCount,
@@ -61,6 +63,7 @@ public final class ScanFactory implements OperatorFactory {
             ScanResources resources) {
         this.scan = scan;
         this.derivedColumns = derivedColumns;
+        this.keyFilters = keyFilters;
         conditions = ScanCondition.analyzeFilter(scan.filter());
         this.threshold = threshold;
         boolean hasStatistics =
@@ -88,7 +91,8 @@ public final class ScanFactory implements OperatorFactory {
                 taskIndex,
                 context,
                 columns,
-                new SplitReader(blockSelectors, conditions, storedColumnCount, threshold, scan.outputs(), context));
+                new SplitReader(
+                        blockSelectors, conditions, keyFilters, storedColumnCount, threshold, scan.outputs(), context));
     }
 
     /** Returns the splits whose every selected row has been emitted. */

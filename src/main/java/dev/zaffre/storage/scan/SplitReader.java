@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.RowFilter;
 import dev.zaffre.execution.SliceSizer;
 import dev.zaffre.execution.expression.ExpressionCost;
 import dev.zaffre.execution.expression.LongRange;
@@ -25,7 +27,9 @@ import dev.zaffre.storage.segment.Chunk;
 import dev.zaffre.storage.segment.ChunkFilters;
 import dev.zaffre.storage.segment.RowMask;
 import dev.zaffre.storage.segment.Rows;
+import dev.zaffre.storage.segment.SegmentLayout.StoredChunk;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +55,7 @@ final class SplitReader {
     SplitReader(
             List<BlockSelector> blockSelectors,
             List<ScanCondition> conditions,
+            List<ScanKeyFilter> keyFilters,
             int storedColumnCount,
             @Nullable TopNThreshold threshold,
             List<Integer> outputs,
@@ -59,16 +64,32 @@ final class SplitReader {
         this.outputs = outputs;
         batchSize = Math.clamp(Batch.MAX_BYTE_COUNT / (8L * outputs.size() + 1), 1, context.getBatchSize());
         memory = context.getMemory();
-        filters.addAll(blockSelectors);
-        conditions.forEach(condition -> filters.add(new Selector(condition, context)));
-        if (threshold != null) {
-            // A stored key is tested before any joined column, whose rows may each cost a probe.
-            long earlierCount = conditions.stream()
-                    .takeWhile(condition -> threshold.getColumnIndex() >= storedColumnCount
-                            || Expressions.findColumns(condition.expression()).length() <= storedColumnCount)
-                    .count();
-            filters.add(blockSelectors.size() + (int) earlierCount, load -> applyThreshold(threshold, load));
+        // A stored key is tested before any joined column, whose rows may each cost a probe.
+        int storedConditionCount = (int) conditions.stream()
+                .takeWhile(condition ->
+                        Expressions.findColumns(condition.expression()).length() <= storedColumnCount)
+                .count();
+        List<SplitFilter> storedKeyTests = new ArrayList<>();
+        List<SplitFilter> joinedKeyTests = new ArrayList<>();
+        for (ScanKeyFilter keyFilter : keyFilters) {
+            KeySelector selector = new KeySelector(
+                    keyFilter.columnIndexes(), keyFilter.probeFactory().get());
+            filters.add(selector::filterByBounds);
+            (Collections.max(keyFilter.columnIndexes()) < storedColumnCount ? storedKeyTests : joinedKeyTests)
+                    .add(selector);
         }
+        if (threshold != null) {
+            (threshold.getColumnIndex() < storedColumnCount ? storedKeyTests : joinedKeyTests)
+                    .add(load -> applyThreshold(threshold, load));
+        }
+        List<Selector> selectors = conditions.stream()
+                .map(condition -> new Selector(condition, context))
+                .toList();
+        filters.addAll(blockSelectors);
+        filters.addAll(selectors.subList(0, storedConditionCount));
+        filters.addAll(storedKeyTests);
+        filters.addAll(selectors.subList(storedConditionCount, selectors.size()));
+        filters.addAll(joinedKeyTests);
     }
 
     private static boolean applyThreshold(TopNThreshold threshold, SplitLoad load) {
@@ -118,6 +139,44 @@ final class SplitReader {
             vectors.add(load.getColumn(columnIndex).readSelectedRows(rows));
         }
         return new Batch(rows.getCount(), vectors, load.getSplit().id());
+    }
+
+    /** Applies a runtime filter: to the bounds of a split, and to batches of decoded keys. */
+    private final class KeySelector implements SplitFilter {
+        private final List<Integer> columnIndexes;
+        private final RowFilter probe;
+
+        KeySelector(List<Integer> columnIndexes, RowFilter probe) {
+            this.columnIndexes = columnIndexes;
+            this.probe = probe;
+        }
+
+        boolean filterByBounds(SplitLoad load) {
+            StoredChunk chunk = columnIndexes.size() == 1
+                            && load.getColumn(columnIndexes.getFirst()) instanceof StoredLoad key
+                            && key.column.column().type().getLayout() == Layout.LONG
+                    ? load.getSplit().findStoredChunk(key.column.column())
+                    : null;
+            if (chunk != null
+                    && probe.removesRange(
+                            chunk.minimum(), chunk.maximum(), load.getMask().countRows())) {
+                load.getMask().removeRows(Rows.ofRange(0, load.getSplit().getRowCount()));
+            }
+            return true;
+        }
+
+        @Override
+        public boolean filterRows(SplitLoad load) {
+            if (!load.prepareColumns(columnIndexes)) {
+                return false;
+            }
+            Rows rows = takeRows(load, batchSize);
+            if (rows != null && probe.shouldTestBatch()) {
+                int count = probe.selectRows(readRows(load, columnIndexes, rows));
+                load.getMask().retainAmong(rows, probe.getRows(), count);
+            }
+            return rows == null;
+        }
     }
 
     /** Evaluates one condition: on the encoded chunk where it can, and otherwise on batches of decoded rows. */

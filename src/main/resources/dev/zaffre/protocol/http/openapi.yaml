@@ -422,6 +422,7 @@ components:
         run_nanos: {type: integer, format: int64}
         wait_nanos: {type: integer, format: int64}
         peak_memory_bytes: {type: integer, format: int64}
+        removed_row_count: {type: integer, format: int64}
     Cluster:
       type: object
       required: [coordinator_id, ready, user, spool, workers]
