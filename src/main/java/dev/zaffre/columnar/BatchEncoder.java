@@ -50,13 +50,24 @@ public final class BatchEncoder {
      * #getMaxEncodedSize} bytes, and nothing after them is touched.
      */
     public int encode(Batch batch, Buffer target) {
-        return writeFrame(batch, target.slice(0, getCheckedSize(batch)));
+        return encode(batch, target, false);
+    }
+
+    /** As {@link #encode(Batch, Buffer)}, in the form of {@link #encodeAligned} if {@code isAligned}. */
+    public int encode(Batch batch, Buffer target, boolean isAligned) {
+        return writeFrame(batch, target.slice(0, getCheckedSize(batch)), isAligned);
     }
 
     /** Returns the frame, valid until the next call. */
     public Buffer encode(Batch batch) {
         frame = memory.grow(frame, getCheckedSize(batch));
-        return frame.slice(0, writeFrame(batch, frame));
+        return frame.slice(0, writeFrame(batch, frame, false));
+    }
+
+    /** As {@link #encode(Batch)}, for a frame that stays in memory. Its numbers take 0, 32 or 64 bits, which needs no packing. */
+    public Buffer encodeAligned(Batch batch) {
+        frame = memory.grow(frame, getCheckedSize(batch));
+        return frame.slice(0, writeFrame(batch, frame, true));
     }
 
     private static long getCheckedSize(Batch batch) {
@@ -74,11 +85,11 @@ public final class BatchEncoder {
         return maxSize;
     }
 
-    private int writeFrame(Batch batch, Buffer target) {
+    private int writeFrame(Batch batch, Buffer target, boolean isAligned) {
         int rowCount = batch.rowCount();
         long address = target.address() + FrameFormat.HEADER_SIZE;
         for (Vector column : batch.columns()) {
-            address = encodeColumn(column.slice(0, rowCount), rowCount, address);
+            address = encodeColumn(column.slice(0, rowCount), rowCount, address, isAligned);
         }
         new Buffer(address, FrameFormat.PADDING).fill((byte) 0);
         int size = (int) (address + FrameFormat.PADDING - target.address());
@@ -89,7 +100,7 @@ public final class BatchEncoder {
         return size;
     }
 
-    private long encodeColumn(Vector column, int rowCount, long flagsAddress) {
+    private long encodeColumn(Vector column, int rowCount, long flagsAddress, boolean isAligned) {
         long address = flagsAddress + 1;
         Buffer nullFlags = column.nulls();
         boolean hasNulls = nullFlags != null && Packing.packFlags(nullFlags.address(), rowCount, address) > 0;
@@ -103,12 +114,18 @@ public final class BatchEncoder {
         if (source.getLayout() == Layout.STRING) {
             return stringEncoder.encode(source, rowCount, flagsAddress, address);
         }
-        address = integerEncoder.encode(extractWords(source, 0, rowCount), rowCount, address);
+        address = encodeWords(extractWords(source, 0, rowCount), rowCount, address, isAligned);
         if (source.getLayout() == Layout.INT128 && needsHighWords(source, rowCount)) {
             addFlag(flagsAddress, FrameFormat.HAS_HIGH_WORDS);
-            address = integerEncoder.encode(extractWords(source, 1, rowCount), rowCount, address);
+            address = encodeWords(extractWords(source, 1, rowCount), rowCount, address, isAligned);
         }
         return address;
+    }
+
+    private long encodeWords(long words, int rowCount, long address, boolean isAligned) {
+        return isAligned
+                ? IntegerEncoder.encodeAligned(words, rowCount, address)
+                : integerEncoder.encode(words, rowCount, address);
     }
 
     static void addFlag(long flagsAddress, int flag) {

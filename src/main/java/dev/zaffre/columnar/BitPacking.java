@@ -27,6 +27,8 @@ public final class BitPacking {
     public static long pack(Buffer values, int count, long base, int width, long target) {
         if (width == Long.SIZE) {
             packWords(values, count, base, new Buffer(target, 8L * count));
+        } else if (width == Integer.SIZE) {
+            packInts(values, count, base, new Buffer(target, 4L * count));
         } else if (width > 0) {
             // Groups of eight values end at a byte boundary.
             int groupedCount = 2 * width <= MAX_UNALIGNED_WIDTH ? count & -Byte.SIZE : 0;
@@ -78,6 +80,12 @@ public final class BitPacking {
     private static void packWords(Buffer values, int count, long base, Buffer target) {
         for (int index = 0; index < count; index++) {
             target.setLong(index, values.getLong(index) - base);
+        }
+    }
+
+    private static void packInts(Buffer values, int count, long base, Buffer target) {
+        for (int index = 0; index < count; index++) {
+            target.setInt(index, (int) (values.getLong(index) - base));
         }
     }
 

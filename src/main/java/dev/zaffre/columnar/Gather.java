@@ -1,6 +1,9 @@
 package dev.zaffre.columnar;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+import java.util.Objects;
 
 /** Kernels that copy {@code source[rows[i]]} to {@code target[targetRow + i]} for each {@code i} below {@code count}. */
 public final class Gather {
@@ -17,8 +20,12 @@ public final class Gather {
     }
 
     public static void gatherBytes(Buffer source, int[] rows, int count, Buffer target, long targetRow) {
+        long address = target.slice(targetRow, count).address();
+        int rowCount = countRows(source, 1);
         for (int index = 0; index < count; index++) {
-            target.setByte(targetRow + index, source.getByte(rows[index]));
+            NativeMemory.setByte(
+                    address + index,
+                    NativeMemory.getByte(source.address() + Objects.checkIndex(rows[index], rowCount)));
         }
     }
 
@@ -32,17 +39,27 @@ public final class Gather {
     }
 
     private static void gatherWords(Buffer source, int[] rows, int count, Buffer target, long targetRow) {
+        long address = target.slice(8 * targetRow, 8L * count).address();
+        int rowCount = countRows(source, 8);
         for (int index = 0; index < count; index++) {
-            target.setLong(targetRow + index, source.getLong(rows[index]));
+            NativeMemory.setLong(
+                    address + 8L * index,
+                    NativeMemory.getLong(source.address() + 8L * Objects.checkIndex(rows[index], rowCount)));
         }
     }
 
     private static void gatherWordPairs(Buffer source, int[] rows, int count, Buffer target, long targetRow) {
+        long address = target.slice(16 * targetRow, 16L * count).address();
+        int rowCount = countRows(source, 16);
         for (int index = 0; index < count; index++) {
-            long sourceWord = 2L * rows[index];
-            long targetWord = 2 * (targetRow + index);
-            target.setLong(targetWord, source.getLong(sourceWord));
-            target.setLong(targetWord + 1, source.getLong(sourceWord + 1));
+            long pair = source.address() + 16L * Objects.checkIndex(rows[index], rowCount);
+            NativeMemory.setLong(address + 16L * index, NativeMemory.getLong(pair));
+            NativeMemory.setLong(address + 16L * index + 8, NativeMemory.getLong(pair + 8));
         }
+    }
+
+    /** One check against this count replaces the several of each access to a {@link Buffer}. */
+    private static int countRows(Buffer source, int rowSize) {
+        return Ints.saturatedCast(source.size() / rowSize);
     }
 }

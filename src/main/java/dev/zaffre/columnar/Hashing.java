@@ -46,6 +46,13 @@ public final class Hashing {
         }
     }
 
+    /** Cuts the hashes into {@code rangeCount} equal ranges, and stores the range of each of the first {@code count}. */
+    public static void toRanges(long[] hashes, int count, long rangeCount, int[] ranges) {
+        for (int row = 0; row < count; row++) {
+            ranges[row] = (int) (((hashes[row] >>> 32) * rangeCount) >>> 32);
+        }
+    }
+
     /** Combines the first {@code rowCount} values of {@code vector} into {@code hashes}. */
     public static void combineColumn(Vector vector, int rowCount, long[] hashes) {
         Buffer nulls = vector.nulls();

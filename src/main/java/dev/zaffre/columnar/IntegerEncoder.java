@@ -46,6 +46,16 @@ final class IntegerEncoder {
         return writeOffsets(offsets, target, address);
     }
 
+    /** As {@link #encode}, with a width of 0, 32 or 64 bits. */
+    static long encodeAligned(long values, int count, long target) {
+        Offsets offsets = measureOffsets(new Buffer(values, 8L * count), count);
+        int width = Math.ceilDiv(countBits(offsets.span()), Integer.SIZE) * Integer.SIZE;
+        NativeMemory.setByte(target, (byte) 0);
+        NativeMemory.setByte(target + 1, (byte) width);
+        NativeMemory.setLong(target + 2, offsets.base());
+        return BitPacking.pack(offsets.values(), count, offsets.base(), width, target + FrameFormat.PACKED_HEADER_SIZE);
+    }
+
     private static long writeOffsets(Offsets offsets, long headerAddress, long address) {
         int width = countBits(offsets.span());
         boolean isSumExact = width + countBits(offsets.count()) < Long.SIZE;

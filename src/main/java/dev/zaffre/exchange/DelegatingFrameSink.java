@@ -18,6 +18,11 @@ public abstract class DelegatingFrameSink implements FrameSink {
     }
 
     @Override
+    public boolean isLocal() {
+        return delegate.isLocal();
+    }
+
+    @Override
     public void write(Buffer frame, FrameTag tag) {
         delegate.write(frame, tag);
     }

@@ -79,7 +79,7 @@ final class FrameAssembler {
         prefersLargeFrames = hasher == null && hasLargeDictionary(batch);
         if (batch.rowCount() >= MIN_DIRECT_ROW_COUNT && !prefersLargeFrames) {
             writeFrame(0, false);
-            pendingFrame = encodeFrame(batch);
+            pendingFrame = encodeFrame(0, batch);
         } else if (batch.rowCount() > 0) {
             prepareBuilder(0).append(batch);
         }
@@ -152,7 +152,7 @@ final class FrameAssembler {
     /** Writes the pending frame or the collected rows. There are never both. */
     private void writeFrame(int partition, boolean endsSource) {
         BatchBuilder builder = builders.get(partition);
-        EncodedFrame frame = builder.getRowCount() > 0 ? encodeFrame(builder.build(sourceId)) : pendingFrame;
+        EncodedFrame frame = builder.getRowCount() > 0 ? encodeFrame(partition, builder.build(sourceId)) : pendingFrame;
         if (frame != null) {
             getSink(partition)
                     .write(
@@ -168,8 +168,14 @@ final class FrameAssembler {
         }
     }
 
-    private EncodedFrame encodeFrame(Batch batch) {
-        Buffer bytes = encoder.encode(clusterer == null ? batch : clusterer.clusterRows(batch));
+    private EncodedFrame encodeFrame(int partition, Batch batch) {
+        // A frame with a row hash, or for one of several partitions of its sink, is forwarded to another node.
+        boolean staysOnNode = hasher == null
+                && partitionCount == sinks.size()
+                && getSink(partition).isLocal();
+        Buffer bytes = staysOnNode
+                ? encoder.encodeAligned(batch)
+                : encoder.encode(clusterer == null ? batch : clusterer.clusterRows(batch));
         return new EncodedFrame(bytes, batch.rowCount(), hasher == null ? 0 : hasher.sumHashes(batch));
     }
 }

@@ -10,6 +10,11 @@ public interface FrameSink {
     /** Returns the preferred size of the next frame, in decoded bytes. */
     int getFrameSize();
 
+    /** Returns whether the frames stay on this node. */
+    default boolean isLocal() {
+        return false;
+    }
+
     /** Takes a copy of {@code frame}. It accepts frames at any time; the writer pauses as {@link #flush} tells it. */
     void write(Buffer frame, FrameTag tag);
 

@@ -63,6 +63,11 @@ final class OutboundStream implements FrameSink {
     }
 
     @Override
+    public boolean isLocal() {
+        return connection.isLocal();
+    }
+
+    @Override
     public void write(Buffer frame, FrameTag tag) {
         frames.add(frame);
         tags.add(tag);

@@ -48,9 +48,7 @@ public interface Partitioner {
             public void assignPartitions(Batch batch, int[] partitions) {
                 hashes = ScratchArrays.ensureLength(hashes, batch.rowCount());
                 Hashing.hashRows(batch, keyIndexes, seed, hashes);
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    partitions[row] = (int) (((hashes[row] >>> 32) * partitionCount) >>> 32);
-                }
+                Hashing.toRanges(hashes, batch.rowCount(), partitionCount, partitions);
             }
 
             @Override

@@ -43,7 +43,7 @@ class BatchCodecTest {
         BatchDecoder decoder = new BatchDecoder(ALL_TYPES, memory);
         for (int iteration = 0; iteration < 300; iteration++) {
             List<List<Object>> rows = generateRows(random, ALL_TYPES, random.nextInt(1 << random.nextInt(10)));
-            Buffer frame = encode(createBatch(rows));
+            Buffer frame = iteration % 3 == 0 ? encoder.encodeAligned(createBatch(rows)) : encode(createBatch(rows));
             BatchDecoder.verifyChecksum(frame);
             assertThat(decoder.open(frame)).isEqualTo(rows.size());
             int endRow = 0;
