@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
@@ -82,6 +83,28 @@ class LargeJoinTest {
         assertSameRows("""
                 SELECT CASE WHEN id %% 7 > 0 THEN payload END IN (SELECT %s FROM events WHERE id %% 3 > 0 AND id < 150000), count(*)
                 FROM events WHERE id < 5000 GROUP BY 1""".formatted(value));
+    }
+
+    @Test
+    void aPartitionThatOutgrowsTheCacheIsSplitInMemory(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws IOException {
+        DuckDb.writeParquet(
+                dataDirectory.resolve("numbers"),
+                "SELECT range AS id, range // 100000 AS part FROM range(700000)",
+                "PARTITION_BY (part)");
+        String sql =
+                "SELECT count(*), count(a.id), count(b.id), max(a.id - b.id) FROM numbers a FULL JOIN numbers b ON b.id * 2 = a.id * 3";
+        try (TestCluster large = TestCluster.start(
+                        dataDirectory,
+                        stateDirectory,
+                        1,
+                        List.of(),
+                        Map.of("node.cpu_count", "1", "planner.partitioned_join_rows", "0"));
+                ZaffreClient largeClient = large.createClient()) {
+            assertThat(QueryRows.fetchAll(largeClient, "EXPLAIN " + sql))
+                    .anyMatch(line -> line.contains("PartitionedJoin"));
+            assertThat(QueryRows.fetchAll(largeClient, sql)).containsExactly("[1166666,700000,700000,0]");
+        }
     }
 
     private static void assertSameRows(String sql) throws IOException, SQLException {

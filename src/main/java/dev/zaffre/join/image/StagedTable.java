@@ -84,6 +84,7 @@ public final class StagedTable implements AutoCloseable {
 
     private final MemoryContext memory;
     private final BatchEncoder encoder;
+    private final boolean isShortLived;
     private final List<StagedColumn> columns = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final BitSet begunSources = new BitSet();
@@ -91,6 +92,12 @@ public final class StagedTable implements AutoCloseable {
     private int maxBatchSize;
 
     public StagedTable(List<Type> types, MemoryContext memory, SpillSpace.Account spillAccount) {
+        this(types, false, memory, spillAccount);
+    }
+
+    /** A table that {@code isShortLived} takes more memory, and less time. */
+    public StagedTable(List<Type> types, boolean isShortLived, MemoryContext memory, SpillSpace.Account spillAccount) {
+        this.isShortLived = isShortLived;
         this.memory = memory;
         encoder = new BatchEncoder(memory);
         types.forEach(type -> columns.add(new StagedColumn(type, new StagingFile(memory, spillAccount))));
@@ -131,7 +138,7 @@ public final class StagedTable implements AutoCloseable {
             Batch columnBatch = new Batch(count, List.of(values));
             long offset = column.file.getSize();
             column.file.append(BatchEncoder.getMaxEncodedSize(columnBatch), target -> {
-                int size = encoder.encode(columnBatch, target);
+                int size = encoder.encode(columnBatch, target, isShortLived);
                 frames.add(new Frame(offset, size, BatchDecoder.getChecksum(target)));
                 return size;
             });

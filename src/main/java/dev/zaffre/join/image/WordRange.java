@@ -1,5 +1,6 @@
 package dev.zaffre.join.image;
 
+import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.Vector;
 
 /** The bounds of the values added so far. Both are 0 if there are none. */
@@ -15,6 +16,12 @@ final class WordRange {
     /** Adds the word at {@code wordIndex} of each value of {@code column} that is not NULL. */
     void addWords(Vector column, int rowCount, int wordIndex) {
         long wordCount = column.getWordCount();
+        if (wordCount == 1 && column.nulls() == null) {
+            LongBounds bounds = LongBounds.compute(column.values(), rowCount);
+            minimum = Math.min(minimum, bounds.minimum());
+            maximum = Math.max(maximum, bounds.maximum());
+            return;
+        }
         long low = minimum;
         long high = maximum;
         for (int row = 0; row < rowCount; row++) {

@@ -12,8 +12,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.execution.rows.ScratchArrays;
-import dev.zaffre.execution.spill.SpillFile;
-import dev.zaffre.execution.spill.SpillRun;
+import dev.zaffre.execution.spill.PartitionedRows;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
 import java.util.List;
@@ -24,9 +23,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes both sides of a partition that is too large for one image to smaller partitions on disk. */
+/** Writes both sides of a partition that is too large for one image to smaller partitions, which spill if memory is short. */
 final class JoinSplitter {
-    private static final int PARTITION_COUNT = 16;
+    private static final int MIN_PARTITION_COUNT = 16;
+    private static final int MAX_PARTITION_COUNT = 64;
+    private static final int MIN_BUFFERED_BYTES_PER_PARTITION = 16 << 10;
     private static final int MEMORY_PER_BUFFERED_BYTE = 64;
 
     /** Differs from the seeds of the exchanges, whose hash the rows of one task share a part of. */
@@ -45,38 +46,41 @@ final class JoinSplitter {
     private final int[] keyIndexes;
     private final MemoryContext memory;
     private final Map<JoinSide, SideWriter> writers;
-    private final int batchSize;
     private final long maxBufferedSize;
     private long[] hashes = {};
     private int[] partitionIndexes = {};
     private int[] sortedRows = {};
-    private final int[] partitionEnds = new int[PARTITION_COUNT + 1];
+    private int[] partitionRows = {};
+    private final int partitionCount;
+    private final int[] partitionEnds;
 
     JoinSplitter(PlanNode.PartitionedJoin node, int depth, JoinSide largeSide, OperatorContext context) {
         this.largeSide = largeSide;
         this.depth = depth;
         keyIndexes = IntStream.range(0, node.join().probeKeys().size()).toArray();
         memory = context.getMemory().createChild();
-        writers = Maps.toMap(List.of(JoinSide.values()), side -> new SideWriter(side.listTypes(node), context));
-        batchSize = context.getBatchSize();
         maxBufferedSize = Math.min(Batch.MAX_BYTE_COUNT, memory.getPool().getLimit() / MEMORY_PER_BUFFERED_BYTE);
+        partitionCount = Math.clamp(
+                maxBufferedSize / MIN_BUFFERED_BYTES_PER_PARTITION, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
+        partitionEnds = new int[partitionCount + 1];
+        writers = Maps.toMap(List.of(JoinSide.values()), side -> new SideWriter(side.listTypes(node), context));
     }
 
     /** Returns whether {@link #addRows} may be called. */
     boolean isWritable() {
-        return writers.values().stream().allMatch(writer -> writer.file.isWritable());
+        return writers.values().stream().allMatch(writer -> writer.partitions.isWritable());
     }
 
     /** Returns whether every write has completed, so that {@link #finish} may be called. */
     boolean flush() {
         writers.values().forEach(SideWriter::writeBuffer);
-        return writers.values().stream().allMatch(writer -> writer.file.flush());
+        return writers.values().stream().allMatch(writer -> writer.partitions.flush());
     }
 
     @Nullable
     CompletableFuture<?> getBlocker() {
         return writers.values().stream()
-                .flatMap(writer -> Stream.ofNullable(writer.file.getBlocker()))
+                .flatMap(writer -> Stream.ofNullable(writer.partitions.getBlocker()))
                 .findFirst()
                 .orElse(null);
     }
@@ -94,39 +98,38 @@ final class JoinSplitter {
         partitionIndexes = ScratchArrays.ensureLength(partitionIndexes, rows.rowCount());
         sortedRows = ScratchArrays.ensureLength(sortedRows, rows.rowCount());
         Hashing.hashRows(rows, keyIndexes, FIRST_SEED + depth, hashes);
-        for (int row = 0; row < rows.rowCount(); row++) {
-            partitionIndexes[row] = (int) hashes[row] & (PARTITION_COUNT - 1);
-        }
-        CountingSort.sortRows(partitionIndexes, rows.rowCount(), partitionEnds, PARTITION_COUNT, sortedRows);
+        Hashing.toRanges(hashes, rows.rowCount(), partitionCount, partitionIndexes);
+        CountingSort.sortRows(partitionIndexes, rows.rowCount(), partitionEnds, partitionCount, sortedRows);
     }
 
     List<Partition> finish() {
         memory.close();
         long[] rowCounts = requireNonNull(writers.get(largeSide)).rowCounts;
         long totalRowCount = LongStream.of(rowCounts).sum();
-        return IntStream.range(0, PARTITION_COUNT)
+        Map<JoinSide, List<SourceOperator>> readers = Maps.toMap(
+                writers.keySet(),
+                side -> requireNonNull(writers.get(side)).partitions.createReaders());
+        return IntStream.range(0, partitionCount)
                 .mapToObj(index -> new Partition(
                         Maps.toMap(
-                                writers.keySet(),
-                                side -> requireNonNull(writers.get(side)).createReader(index)),
+                                readers.keySet(),
+                                side -> requireNonNull(readers.get(side)).get(index)),
                         depth + 1,
-                        rowCounts[index] > totalRowCount - totalRowCount / PARTITION_COUNT - 1))
+                        rowCounts[index] > totalRowCount - totalRowCount / MIN_PARTITION_COUNT - 1))
                 .toList();
     }
 
     private final class SideWriter {
-        final SpillFile file;
+        final PartitionedRows partitions;
 
         /** Collects rows, so that the frames do not shrink with each split. */
         final BatchBuilder buffer;
 
         final List<ScratchVector> columns;
-        final List<SpillRun> runs =
-                Stream.generate(SpillRun::new).limit(PARTITION_COUNT).toList();
-        final long[] rowCounts = new long[PARTITION_COUNT];
+        final long[] rowCounts = new long[partitionCount];
 
         SideWriter(List<Type> types, OperatorContext context) {
-            file = new SpillFile(types, context);
+            partitions = new PartitionedRows(types, partitionCount, context);
             buffer = new BatchBuilder(types, memory);
             columns = ScratchVector.createAll(types, memory);
         }
@@ -134,21 +137,15 @@ final class JoinSplitter {
         void writeBuffer() {
             Batch rows = buffer.build(Batch.NO_SOURCE);
             sortByPartition(rows);
-            Batch sorted = ScratchVector.gatherRows(columns, rows, sortedRows, rows.rowCount());
-            int start = 0;
-            for (int index = 0; index < PARTITION_COUNT; index++) {
-                rowCounts[index] += partitionEnds[index] - start;
-                while (start < partitionEnds[index]) {
-                    int count = Math.min(batchSize, partitionEnds[index] - start);
-                    file.write(sorted.slice(start, count), runs.get(index));
-                    start += count;
-                }
+            for (int index = 0, start = 0; index < partitionCount; start = partitionEnds[index++]) {
+                int count = partitionEnds[index] - start;
+                rowCounts[index] += count;
+                partitionRows = ScratchArrays.ensureLength(partitionRows, Math.max(1, count));
+                System.arraycopy(sortedRows, start, partitionRows, 0, count);
+                partitions.addRows(index, ScratchVector.gatherRows(columns, rows, partitionRows, count));
             }
+            partitions.endSegment();
             buffer.reset();
-        }
-
-        SourceOperator createReader(int partitionIndex) {
-            return file.createReader(runs.get(partitionIndex));
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.join.partition;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.InputMeter;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionedJoinOperator implements Operator {
     /** The part of a worker's memory above which an image is split, because each of its tasks probes one at random. */
     private static final double MAX_IMAGE_MEMORY_FRACTION = 0.125;
+
+    /** The index of more rows misses the cache in nearly every insert and probe, which costs more than one split does. */
+    private static final int MAX_CACHED_ROW_COUNT = 512 << 10;
 
     private static final int MAX_STAGED_ROW_COUNT = KeyIndex.MAX_ROW_COUNT / 2;
 
@@ -154,6 +158,12 @@ public final class PartitionedJoinOperator implements Operator {
                 return side;
             }
         }
+        // The output of a split join loses its dictionaries.
+        if (partition.depth() == 0
+                && join.getTable(JoinSide.BUILD).getRowCount() > MAX_CACHED_ROW_COUNT
+                && node.getOutputTypes().stream().noneMatch(type -> type.getLayout() == Layout.STRING)) {
+            return JoinSide.BUILD;
+        }
         double maxImageSize =
                 MAX_IMAGE_MEMORY_FRACTION * context.getMemory().getPool().getLimit();
         return join.getTable(JoinSide.BUILD).estimateImageSize() > maxImageSize ? JoinSide.BUILD : null;
@@ -185,11 +195,11 @@ public final class PartitionedJoinOperator implements Operator {
     private void finishPartition() {
         if (splitter == null && !hasImage) {
             hasImage = true;
-            pendingIo = context.runIo(() -> {
-                join.seal();
+            if (join.isSmall()) {
                 join.buildImage();
-                return true;
-            });
+            } else {
+                pendingIo = context.runIo(Executors.callable(join::buildImage));
+            }
         } else if (splitter == null) {
             startNextPartition();
         } else if (splitter.flush()) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins the rows of one partition: it stages both sides, builds an image, and replays the probe rows through a broadcast join. */
 final class StagedJoin implements AutoCloseable {
     private static final long MIN_FLUSH_SIZE = 256 << 10;
+    private static final long MAX_SMALL_IMAGE_SIZE = 4 << 20;
 
     private final PlanNode.PartitionedJoin node;
     private final FragmentContext fragment;
@@ -45,14 +46,15 @@ final class StagedJoin implements AutoCloseable {
     private final Iterator<List<OperatorFactory>> passes;
 
     private @Nullable NestedPipeline pass;
+    private boolean isFlushed;
 
     /** {@code isSplit} makes the output flat, because the dictionaries of all partitions would have to outlive the operator. */
     StagedJoin(PlanNode.PartitionedJoin node, boolean isSplit, OperatorContext context) {
         this.node = node;
         fragment = context.getFragment();
         memory = context.getMemory().createChild();
-        probeRows = new StagedTable(JoinSide.PROBE.listTypes(node), memory, fragment.spillAccount());
-        buildRows = new StagedTable(JoinSide.BUILD.listTypes(node), memory, fragment.spillAccount());
+        probeRows = new StagedTable(JoinSide.PROBE.listTypes(node), isSplit, memory, fragment.spillAccount());
+        buildRows = new StagedTable(JoinSide.BUILD.listTypes(node), isSplit, memory, fragment.spillAccount());
         MemoryContext dictionaryMemory = isSplit ? memory : fragment.memory();
         flatColumns = isSplit ? ScratchVector.createAll(node.getOutputTypes(), memory) : List.of();
         image = new PartitionImage(memory, dictionaryMemory, fragment.spillAccount());
@@ -88,6 +90,7 @@ final class StagedJoin implements AutoCloseable {
 
     /** Moves the buffered rows to disk. It blocks. */
     void flush() {
+        isFlushed = true;
         probeRows.flush();
         buildRows.flush();
     }
@@ -98,10 +101,19 @@ final class StagedJoin implements AutoCloseable {
         buildRows.seal();
     }
 
-    /** Prepares {@link #pollOutput}, after {@link #seal}. It blocks. */
-    void buildImage() throws IOException {
+    /** Returns whether {@link #buildImage} needs no file, and less than a time slice. */
+    boolean isSmall() {
+        long imageSize = buildRows.estimateImageSize();
+        return !isFlushed && imageSize <= MAX_SMALL_IMAGE_SIZE && memory.canGrow(4 * imageSize + MIN_FLUSH_SIZE);
+    }
+
+    /** Ends the input, and prepares {@link #pollOutput}. It blocks, unless the join {@link #isSmall}. */
+    void buildImage() {
         try (buildRows) {
+            seal();
             image.buildSections(buildRows, defineJoin(node.join().joinType()), node.preservesBuild());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
