@@ -133,7 +133,7 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
 
     private Determinism applySort(PlanNode.Sort sort) {
         Set<Integer> keys = sort.order().stream().map(SortKey::columnIndex).collect(Collectors.toSet());
-        if (!keys.equals(findColumns(sort, index -> !volatileColumns.contains(index)))) {
+        if (sort.groupedKeyCount() > 0 || !keys.equals(findColumns(sort, index -> !volatileColumns.contains(index)))) {
             return new Determinism(hasSameRows && sort.limit() == Long.MAX_VALUE, Order.NONE, volatileColumns);
         }
         return new Determinism(

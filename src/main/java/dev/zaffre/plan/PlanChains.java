@@ -93,7 +93,7 @@ public final class PlanChains {
                         aggregate.calls(),
                         aggregate.partial(),
                         aggregate.expectedGroupCount());
-            case PlanNode.Sort sort -> new PlanNode.Sort(input, sort.order(), sort.limit());
+            case PlanNode.Sort sort -> new PlanNode.Sort(input, sort.order(), sort.limit(), sort.groupedKeyCount());
             case PlanNode.Window window ->
                 new PlanNode.Window(input, window.partitionKeys(), window.order(), window.outputs(), window.calls());
             case PlanNode.RankFilter filter ->

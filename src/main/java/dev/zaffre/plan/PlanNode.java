@@ -289,8 +289,21 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Emits the first {@code limit} rows in {@code order}; all of them if {@code limit} is Long.MAX_VALUE. */
-    record Sort(PlanNode input, List<SortKey> order, long limit) implements PlanNode {
+    /**
+     * Emits the first {@code limit} rows in {@code order}; all of them if {@code limit} is Long.MAX_VALUE.
+     *
+     * @param groupedKeyCount the rows that are equal in this many leading keys must be adjacent and in order, but those groups may
+     *     follow each other in any order. It is 0 if there is a limit.
+     */
+    record Sort(
+            PlanNode input,
+            List<SortKey> order,
+            long limit,
+            @Ignorable int groupedKeyCount) implements PlanNode {
+        public Sort(PlanNode input, List<SortKey> order, long limit) {
+            this(input, order, limit, 0);
+        }
+
         @Override
         public List<Type> getOutputTypes() {
             return input.getOutputTypes();

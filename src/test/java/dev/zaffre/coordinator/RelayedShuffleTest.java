@@ -18,6 +18,8 @@ class RelayedShuffleTest {
             "SELECT code, count(*), min(id) FROM facts GROUP BY 1 ORDER BY 2 DESC, 3 LIMIT 20000",
             "SELECT id, code, coalesce(length(name), 0) FROM facts ORDER BY code DESC, id",
             "SELECT count(*), sum(id - previous)::BIGINT FROM (SELECT id, lag(id) OVER (PARTITION BY code ORDER BY id) AS previous FROM facts) t",
+            "SELECT sum(first_rank * id % 1000)::BIGINT, sum(second_rank * id % 1000)::BIGINT FROM (SELECT id, rank() OVER (PARTITION BY"
+                    + " code, name ORDER BY id) AS first_rank, rank() OVER (PARTITION BY code ORDER BY name) AS second_rank FROM facts) t",
             "SELECT count(*), count(a.id), count(b.name) FROM facts a FULL JOIN facts b ON a.code = b.id + 40000");
 
     @ParameterizedTest(name = "{0}")

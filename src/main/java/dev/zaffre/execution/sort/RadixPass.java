@@ -1,12 +1,18 @@
 package dev.zaffre.execution.sort;
 
+import dev.zaffre.execution.rows.ScratchArrays;
 import java.util.Arrays;
 
 /** Distributes a range of entries to buckets by the highest bits in which their words differ. Reusable. */
 final class RadixPass {
     private static final int MAX_RADIX_BITS = 11;
 
-    private final int[] offsets = new int[1 << MAX_RADIX_BITS];
+    /** The entries of a range of up to this size stay in the cache, so that it can have more buckets. */
+    private static final int MAX_CACHED_ENTRY_COUNT = 64 << 10;
+
+    private static final int MAX_CACHED_RADIX_BITS = 14;
+
+    private int[] offsets = {};
     private long firstWord;
     private long previousWord;
     private long varyingBits;
@@ -45,9 +51,11 @@ final class RadixPass {
 
     /** Chooses about one bucket for each of {@code entryCount} entries. */
     void chooseBuckets(int entryCount) {
-        int radixBits = Math.min(MAX_RADIX_BITS, 32 - Integer.numberOfLeadingZeros(entryCount));
+        int maxBits = entryCount <= MAX_CACHED_ENTRY_COUNT ? MAX_CACHED_RADIX_BITS : MAX_RADIX_BITS;
+        int radixBits = Math.min(maxBits, 32 - Integer.numberOfLeadingZeros(entryCount));
         shift = Math.max(0, 64 - Long.numberOfLeadingZeros(varyingBits) - radixBits);
         mask = (1 << radixBits) - 1;
+        offsets = ScratchArrays.ensureLength(offsets, mask + 1);
         Arrays.fill(offsets, 0, mask + 1, 0);
     }
 

@@ -1,6 +1,7 @@
 package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
@@ -23,24 +24,40 @@ final class RowBuffer implements AutoCloseable {
     /** Columns are copied for this many rows at a time, which stay in the cache and the TLB meanwhile. */
     private static final int BLOCK_ROW_COUNT = 1024;
 
-    private static final int ADDRESS_CHUNK_SIZE = 256 << 10;
+    /** Sorting this many bytes of rows leaves them in the cache. */
+    private static final long MAX_CACHED_BYTE_COUNT = 2 << 20;
+
+    /** The rows that each bucket is receiving stay in the cache and the TLB. */
+    private static final int MAX_BUCKET_COUNT = 256;
+
+    /** The incomplete chunks of the buckets take at most this fraction of the node's memory. */
+    private static final int MEMORY_PER_CHUNK_BYTE = 512;
+
+    /** Differs from the seeds of the exchanges, whose hash the rows of one task share a part of. */
+    private static final long BUCKET_SEED = Hashing.hashText("sort bucket");
 
     private final MemoryContext memory;
-    private final RowPages pages;
+    private final RowBuckets buckets;
+    private final int[] bucketKeys;
     private final List<RowColumn> columns = new ArrayList<>();
     private final int bitmapSize;
     private final int fixedSize;
     private long[] blockRows = {};
     private long[] blockSizes = {};
-    private final List<Buffer> addressChunks = new ArrayList<>();
+    private long[] hashes = {};
+    private int[] rowBuckets = {};
     private final RowPrefetcher prefetcher = new RowPrefetcher();
     private int rowCount;
     private long totalRowSize;
     private long maxRowSize;
 
-    RowBuffer(List<Type> types, MemoryContext parentMemory) {
+    /** Rows with equal values of the columns {@code bucketKeys} share a bucket. Without such columns, there is one bucket. */
+    RowBuffer(List<Type> types, int[] bucketKeys, MemoryContext parentMemory) {
         memory = parentMemory.createChild();
-        pages = new RowPages(memory);
+        this.bucketKeys = bucketKeys;
+        long affordableCount = memory.getPool().getLimit() / MEMORY_PER_CHUNK_BYTE / RowBuckets.CHUNK_SIZE;
+        buckets = new RowBuckets(
+                bucketKeys.length == 0 ? 1 : Math.clamp(affordableCount, 1, MAX_BUCKET_COUNT), new RowPages(memory));
         bitmapSize = types.size() / 8 + 1;
         int offset = bitmapSize;
         for (Type type : types) {
@@ -63,15 +80,25 @@ final class RowBuffer implements AutoCloseable {
         return columns.get(columnIndex);
     }
 
-    /** Returns the address of the row that was appended as number {@code rowIndex}. */
-    long getAddress(int rowIndex) {
-        return addressChunks.get(rowIndex / (ADDRESS_CHUNK_SIZE / 8)).getLong(rowIndex % (ADDRESS_CHUNK_SIZE / 8));
+    RowBuckets getBuckets() {
+        return buckets;
     }
 
-    /** Frees what {@link #getAddress} needs. */
-    void freeAddresses() {
-        addressChunks.forEach(memory::free);
-        addressChunks.clear();
+    /** Returns a kernel that stores the rows from {@code firstBucket} on in consecutive ranges of {@code entries}. */
+    StepStack.RangeKernel createReader(int firstBucket, SortEntries entries) {
+        RowColumn[] inlineColumns =
+                columns.stream().filter(RowColumn::hasInlineStrings).toArray(RowColumn[]::new);
+        long fixedRowSize = fixedSize;
+        return buckets.createReader(
+                firstBucket,
+                row -> {
+                    long size = fixedRowSize;
+                    for (RowColumn column : inlineColumns) {
+                        size += column.computeInlineSize(row);
+                    }
+                    return size;
+                },
+                entries);
     }
 
     /** Copies a batch; {@code scratch} holds the strings of dictionaries other than a column's first. */
@@ -84,10 +111,11 @@ final class RowBuffer implements AutoCloseable {
                 inlineVectors.add(scratch.get(index).flatten(batch.getColumn(index), batch.rowCount()));
             }
         }
+        assignBuckets(batch);
         Batch inlineBatch = new Batch(batch.rowCount(), inlineVectors);
         for (int firstRow = 0; firstRow < batch.rowCount(); ) {
-            int count = Math.min(BLOCK_ROW_COUNT - rowCount % BLOCK_ROW_COUNT, batch.rowCount() - firstRow);
-            appendBlock(batch.slice(firstRow, count), inlineBatch.slice(firstRow, count), inlineOffsets);
+            int count = Math.min(BLOCK_ROW_COUNT, batch.rowCount() - firstRow);
+            appendBlock(batch.slice(firstRow, count), inlineBatch.slice(firstRow, count), inlineOffsets, firstRow);
             firstRow += count;
         }
     }
@@ -134,7 +162,17 @@ final class RowBuffer implements AutoCloseable {
         memory.close();
     }
 
-    private void appendBlock(Batch block, Batch inlineBlock, int[] inlineOffsets) {
+    private void assignBuckets(Batch batch) {
+        rowBuckets = ScratchArrays.ensureLength(rowBuckets, batch.rowCount());
+        long bucketCount = buckets.getBucketCount();
+        if (bucketCount > 1) {
+            hashes = ScratchArrays.ensureLength(hashes, batch.rowCount());
+            Hashing.hashRows(batch, bucketKeys, BUCKET_SEED, hashes);
+            Hashing.toRanges(hashes, batch.rowCount(), bucketCount, rowBuckets);
+        }
+    }
+
+    private void appendBlock(Batch block, Batch inlineBlock, int[] inlineOffsets, int firstRow) {
         int count = block.rowCount();
         int maxBlockRowCount = Math.min(BLOCK_ROW_COUNT, rowCount + count);
         blockRows = ScratchArrays.ensureLength(blockRows, maxBlockRowCount);
@@ -145,7 +183,8 @@ final class RowBuffer implements AutoCloseable {
             inlineStrings[index] = inlineBlock.getColumn(index).values();
             addLengths(inlineStrings[index], count, blockSizes);
         }
-        allocateRows(count, prepareAddresses(count));
+        buckets.allocateRows(rowBuckets, firstRow, blockSizes, count, blockRows);
+        recordSizes(count, inlineStrings.length > 0);
         if (inlineStrings.length > 0) {
             storeInlineStrings(inlineStrings, inlineOffsets, count);
         }
@@ -158,29 +197,26 @@ final class RowBuffer implements AutoCloseable {
         rowCount += count;
     }
 
-    /** Returns the space for {@code count} more addresses. A block never spans two chunks. */
-    private Buffer prepareAddresses(int count) {
-        long offset = 8L * rowCount % ADDRESS_CHUNK_SIZE;
-        if (offset == 0) {
-            addressChunks.add(memory.allocate(rowCount == 0 ? 8 * BLOCK_ROW_COUNT : ADDRESS_CHUNK_SIZE));
-        }
-        addressChunks.add(memory.grow(addressChunks.removeLast(), offset + 8L * count));
-        return addressChunks.getLast().slice(offset, 8L * count);
-    }
-
     private static void addLengths(Buffer strings, int count, long[] sizes) {
         for (int index = 0; index < count; index++) {
             sizes[index] += Integer.BYTES + strings.getLong(2L * index + 1);
         }
     }
 
-    private void allocateRows(int count, Buffer addresses) {
-        for (int index = 0; index < count; index++) {
-            blockRows[index] = pages.allocate(blockSizes[index]);
-            addresses.setLong(index, blockRows[index]);
-            totalRowSize += blockSizes[index];
-            maxRowSize = Math.max(maxRowSize, blockSizes[index]);
+    private void recordSizes(int count, boolean hasInlineStrings) {
+        if (!hasInlineStrings) {
+            totalRowSize += (long) count * fixedSize;
+            maxRowSize = Math.max(maxRowSize, fixedSize);
+            return;
         }
+        long totalSize = totalRowSize;
+        long maxSize = maxRowSize;
+        for (int index = 0; index < count; index++) {
+            totalSize += blockSizes[index];
+            maxSize = Math.max(maxSize, blockSizes[index]);
+        }
+        totalRowSize = totalSize;
+        maxRowSize = maxSize;
     }
 
     /** Works row by row, and before the other fields are stored, because a copy overwrites the bytes after it. */
@@ -207,6 +243,9 @@ final class RowBuffer implements AutoCloseable {
     private void loadBlockRows(SortEntries entries, int firstIndex, int count) {
         for (int index = 0; index < count; index++) {
             blockRows[index] = entries.getRow(firstIndex + index);
+        }
+        if (entries.getCount() * (totalRowSize / rowCount) <= MAX_CACHED_BYTE_COUNT) {
+            return;
         }
         long maxSize = Math.min(maxRowSize, fixedSize + Buffer.PADDING);
         prefetcher.prefetchRows(blockRows, count, Math.min(totalRowSize / rowCount + 2 * Long.BYTES, maxSize));

@@ -65,6 +65,16 @@ final class RowColumn {
         return hasNulls;
     }
 
+    boolean hasInlineStrings() {
+        return hasInlineStrings;
+    }
+
+    /** Returns the bytes that the string of {@code row} takes after its fields. */
+    long computeInlineSize(long row) {
+        int field = NativeMemory.getInt(row + offset);
+        return field >= 0 ? (long) Integer.BYTES + NativeMemory.getInt(row + field - Integer.BYTES) : 0;
+    }
+
     /** Returns the dictionary, if every row has a code of it. */
     @Nullable
     Dictionary findCommonDictionary() {

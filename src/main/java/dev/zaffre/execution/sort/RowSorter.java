@@ -3,7 +3,6 @@ package dev.zaffre.execution.sort;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BitPacking;
 import dev.zaffre.columnar.ScratchVector;
-import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.SortKey;
 import java.util.Arrays;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * most-significant-digit radix sort. Each large set of rows with equal words is packed and sorted again, from the first
  * digit that did not fit; small sets use insertion sort, which compares the rows themselves on a tie.
  */
-final class RowSorter implements RowCursor {
+final class RowSorter implements SortedRows {
     /** The memory that sorting needs for each row, in addition to the buffer. */
     static final int BYTES_PER_ROW = 2 * SortEntries.ENTRY_SIZE;
 
@@ -51,22 +50,34 @@ final class RowSorter implements RowCursor {
      * @param firstSortedIndex the rows before this index need not be in order among themselves
      */
     RowSorter(RowBuffer rows, List<SortKey> order, int firstSortedIndex, int outputCount) {
+        this(rows, KeyDigits.createAll(order, rows), 0, rows.getRowCount(), firstSortedIndex, outputCount);
+    }
+
+    /** Starts to sort the rows of the buckets from {@code firstBucket} to {@code endBucket}, of which there is at least one. */
+    RowSorter(RowBuffer rows, KeyDigits[] keys, int firstBucket, int endBucket) {
+        this(rows, keys, firstBucket, rows.getBuckets().countRows(firstBucket, endBucket), 0, Integer.MAX_VALUE);
+    }
+
+    private RowSorter(
+            RowBuffer rows, KeyDigits[] keys, int firstBucket, int rowCount, int firstSortedIndex, int maxOutputCount) {
         this.rows = rows;
+        this.keys = keys;
         this.firstSortedIndex = firstSortedIndex;
-        this.outputCount = outputCount;
-        keys = KeyDigits.createAll(order, rows);
-        int rowCount = rows.getRowCount();
+        outputCount = Math.min(rowCount, maxOutputCount);
         entries = new SortEntries(rows.getMemory().allocate((long) SortEntries.ENTRY_SIZE * rowCount));
         scratch = new SortEntries(rows.getMemory().allocate((long) SortEntries.ENTRY_SIZE * rowCount));
         steps.push(() -> rows.getMemory().free(scratch.buffer()));
-        steps.runPass(0, rowCount, this::createEntries, () -> {
-            rows.freeAddresses();
-            sortTies(0, rowCount, getFirstDigit(0));
-        });
+        steps.runPass(
+                0, rowCount, rows.createReader(firstBucket, entries), () -> sortTies(0, rowCount, getFirstDigit(0)));
     }
 
-    /** Does a part of the sort, and returns whether it is complete. */
-    boolean advance() {
+    /** Frees the memory of a sorter whose rows have been read. */
+    void freeEntries() {
+        rows.getMemory().free(entries.buffer());
+    }
+
+    @Override
+    public boolean advance() {
         return steps.advance();
     }
 
@@ -86,12 +97,6 @@ final class RowSorter implements RowCursor {
                 entries, nextOutputIndex, Math.min(maxRowCount, outputCount - nextOutputIndex), MAX_BYTE_COUNT);
         nextOutputIndex += count;
         return rows.gather(entries, nextOutputIndex - count, count, columns);
-    }
-
-    private void createEntries(int start, int end) {
-        for (int index = start; index < end; index++) {
-            entries.set(index, 0, rows.getAddress(index));
-        }
     }
 
     private @Nullable Digit getFirstDigit(int keyIndex) {

@@ -15,6 +15,6 @@ public final class SortFactory implements OperatorFactory {
 
     @Override
     public Operator createOperator(OperatorContext context) {
-        return new SortOperator(node.getOutputTypes(), node.order(), node.limit(), context);
+        return new SortOperator(node.getOutputTypes(), node.order(), node.limit(), node.groupedKeyCount(), context);
     }
 }

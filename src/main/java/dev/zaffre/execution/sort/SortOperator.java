@@ -8,6 +8,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.spill.SpillFile;
 import dev.zaffre.execution.spill.SpillRun;
 import dev.zaffre.execution.spill.SpillableOutput;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class SortOperator implements Operator {
     private final List<Type> types;
     private final List<SortKey> order;
     private final long limit;
+    private final int[] groupedColumns;
     private final OperatorContext context;
     private final List<ScratchVector> columns;
     private final SpillFile file;
@@ -47,16 +49,25 @@ final class SortOperator implements Operator {
     private @Nullable Operator output;
     private boolean inputFinished;
 
-    private record Drain(RowBuffer rows, RowSorter sorter, Destination destination) {}
+    private record Drain(RowBuffer rows, SortedRows sorter, Destination destination) {}
 
     SortOperator(List<Type> types, List<SortKey> order, long limit, OperatorContext context) {
+        this(types, order, limit, 0, context);
+    }
+
+    /** See {@link PlanNode.Sort} for {@code groupedKeyCount}. Rows that have spilled are in order nevertheless. */
+    SortOperator(List<Type> types, List<SortKey> order, long limit, int groupedKeyCount, OperatorContext context) {
+        groupedColumns = order.stream()
+                .limit(groupedKeyCount)
+                .mapToInt(SortKey::columnIndex)
+                .toArray();
         this.types = types;
         this.order = order;
         this.limit = limit;
         this.context = context;
         columns = ScratchVector.createAll(types, context.getMemory());
         file = new SpillFile(types, context);
-        buffer = new RowBuffer(types, context.getMemory());
+        buffer = new RowBuffer(types, groupedColumns, context.getMemory());
     }
 
     @Override
@@ -150,15 +161,18 @@ final class SortOperator implements Operator {
         int outputCount = (int) Math.min(limit, buffer.getRowCount());
         int firstSortedIndex = destination == Destination.PRUNED_BUFFER ? outputCount - 1 : 0;
         buffer.getMemory().addExternalBytes((long) -RowSorter.BYTES_PER_ROW * buffer.getRowCount());
-        drain = new Drain(buffer, new RowSorter(buffer, order, firstSortedIndex, outputCount), destination);
-        buffer = new RowBuffer(types, context.getMemory());
+        SortedRows sorter = destination == Destination.OUTPUT && groupedColumns.length > 0
+                ? new BucketSorter(buffer, order)
+                : new RowSorter(buffer, order, firstSortedIndex, outputCount);
+        drain = new Drain(buffer, sorter, destination);
+        buffer = new RowBuffer(types, groupedColumns, context.getMemory());
         if (destination == Destination.RUN) {
             runs.add(new SpillRun());
         }
     }
 
     private void continueDrain(Drain current) {
-        RowSorter sorter = current.sorter();
+        SortedRows sorter = current.sorter();
         RowBuffer rows = current.rows();
         if (!sorter.advance()) {
             return;
@@ -171,8 +185,8 @@ final class SortOperator implements Operator {
                         sorter, rows.getMemory().getUsedBytes(), rows::close, columns, context.getBatchSize(), file);
         }
         if (!sorter.hasRemaining()) {
-            if (rows.getRowCount() >= limit) {
-                setThreshold(sorter.readLastRow(columns));
+            if (rows.getRowCount() >= limit && sorter instanceof RowSorter ordered) {
+                setThreshold(ordered.readLastRow(columns));
             }
             rows.close();
             drain = null;

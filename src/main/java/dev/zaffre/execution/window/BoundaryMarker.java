@@ -10,6 +10,8 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.plan.WindowFrame;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,8 +31,17 @@ final class BoundaryMarker {
     BoundaryMarker(PlanNode.Window node, MemoryContext memory, BufferedValueOrder valueOrder) {
         this.valueOrder = valueOrder;
         partitionKeys = SortKey.listAscending(node.partitionKeys());
-        order = node.order();
+        order = readsPeers(node) ? node.order() : List.of();
         scratch = new ScratchVector(Type.BIGINT, memory);
+    }
+
+    /** Returns whether a call of {@code node} depends on groups of peers. Otherwise they are not marked. */
+    static boolean readsPeers(PlanNode.Window node) {
+        return node.calls().stream()
+                .anyMatch(call -> call.function() == WindowCall.Function.RANK
+                        || call.function() == WindowCall.Function.DENSE_RANK
+                        || call.frame().start().kind() == WindowFrame.Kind.PEERS
+                        || call.frame().end().kind() == WindowFrame.Kind.PEERS);
     }
 
     /** Returns {@code batch}, which follows {@code earlierRows}, with the bits of each row as its last column. */
@@ -61,13 +72,24 @@ final class BoundaryMarker {
                 && valueOrder.compareKeys(key, earlierRows.getColumn(key.columnIndex()), previousRow, column, 0) != 0) {
             marks.setLong(0, bits);
         }
-        boolean comparesWords = column.getLayout() == Layout.LONG && column.nulls() == null;
+        if (column.getLayout() == Layout.LONG && column.nulls() == null) {
+            markChangedWords(column.values(), batch.rowCount(), bits, marks);
+            return;
+        }
+        boolean hasCodes = column.dictionary() != null && column.nulls() == null;
         for (int row = 1; row < batch.rowCount(); row++) {
-            if (comparesWords
-                    ? column.getLong(row - 1) != column.getLong(row)
-                    : RowOrder.compareKeys(key, column, row - 1, column, row) != 0) {
+            boolean isKnown =
+                    marks.getLong(row) == bits || (hasCodes && column.getLong(row - 1) == column.getLong(row));
+            if (!isKnown && RowOrder.compareKeys(key, column, row - 1, column, row) != 0) {
                 marks.setLong(row, bits);
             }
+        }
+    }
+
+    private static void markChangedWords(Buffer words, int rowCount, long bits, Buffer marks) {
+        for (int row = 1; row < rowCount; row++) {
+            long difference = words.getLong(row - 1) ^ words.getLong(row);
+            marks.setLong(row, marks.getLong(row) | (bits & (difference | -difference) >> 63));
         }
     }
 }

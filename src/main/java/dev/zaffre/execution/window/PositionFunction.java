@@ -1,5 +1,6 @@
 package dev.zaffre.execution.window;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.plan.WindowCall;
 
@@ -43,9 +44,23 @@ final class PositionFunction implements WindowFunction {
         }
     }
 
+    /** Replaces the start of each frame by the row that it selects, or by -1. */
+    private void selectRows(WindowSlice slice, RowRanges frames, boolean selectsLast) {
+        int rowIndex = Ints.saturatedCast(call.rowIndex());
+        for (int index = 0; index < slice.count(); index++) {
+            int row = selectsLast ? frames.ends[index] - 1 : frames.starts[index] + rowIndex;
+            frames.starts[index] = row | (frames.ends[index] - frames.starts[index] - 1 - rowIndex) >> 31;
+        }
+    }
+
     private void selectValues(WindowSlice slice, RowRanges frames) {
         Vector argument = slice.getColumn(call.argument());
         boolean selectsLast = call.function() == WindowCall.Function.LAST_VALUE;
+        if (!slice.memory().hasFiles() && argument.getWordCount() == 1) {
+            selectRows(slice, frames, selectsLast);
+            results.gatherWords(argument, frames.starts);
+            return;
+        }
         for (int index = 0; index < slice.count(); index++) {
             if (call.rowIndex() < frames.ends[index] - frames.starts[index]) {
                 int row = selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex();

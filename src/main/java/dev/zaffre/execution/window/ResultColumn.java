@@ -59,6 +59,21 @@ final class ResultColumn {
         }
     }
 
+    /** Sets all rows to the words at {@code rows} of {@code source}, which is in memory. A row of -1 gives NULL. */
+    void gatherWords(Vector source, int[] rows) {
+        Buffer words = source.values();
+        Buffer sourceNulls = source.nulls();
+        int count = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int row = rows[index] & ~(rows[index] >> 31);
+            int nullFlag = rows[index] >>> 31 | (sourceNulls == null ? 0 : sourceNulls.getByte(row));
+            values.setLong(index, words.getLong(row));
+            nulls.setByte(index, (byte) nullFlag);
+            count += nullFlag;
+        }
+        nullCount = count;
+    }
+
     Vector build() {
         if (scratch.getType().getLayout() == Layout.STRING) {
             for (int index = 0; index < rowCount; index++) {

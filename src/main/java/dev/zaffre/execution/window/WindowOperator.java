@@ -27,6 +27,7 @@ public final class WindowOperator implements Operator {
     private final OperatorContext context;
     private final SpillableMemory memory;
     private final BoundaryMarker marker;
+    private final boolean readsPeers;
     private final PartitionBuffer buffer;
     private final List<FrameFinder> frameFinders = new ArrayList<>();
     private final List<WindowFunction> functions = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class WindowOperator implements Operator {
         memory = new SpillableMemory(context);
         outputCopy = ScratchVector.createAll(node.getOutputTypes(), context.getMemory());
         BufferedValueOrder valueOrder = new BufferedValueOrder(memory);
+        readsPeers = BoundaryMarker.readsPeers(node);
         marker = new BoundaryMarker(node, context.getMemory(), valueOrder);
         List<Type> markedTypes = new ArrayList<>(node.input().getOutputTypes());
         markedTypes.add(Type.BIGINT);
@@ -172,7 +174,9 @@ public final class WindowOperator implements Operator {
         Batch rows = buffer.getRows();
         int count = Math.min(context.getBatchSize(), rows.rowCount() - emittedRowCount);
         partitions.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PARTITION, memory);
-        peers.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PEERS, memory);
+        if (readsPeers) {
+            peers.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PEERS, memory);
+        }
         WindowSlice slice = new WindowSlice(rows, emittedRowCount, count, partitions, peers, memory);
         List<Vector> columns = new ArrayList<>();
         for (int columnIndex : node.outputs()) {

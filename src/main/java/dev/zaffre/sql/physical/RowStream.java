@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout the column at each position of the rows
  * @param partitionKeys columns whose equal values are in one task; empty if there are none
- * @param taskOrder the order of the rows of each task; empty if it is unknown
+ * @param taskOrder the order of each task's rows that are equal in {@code partitionKeys}, which are adjacent; empty if it is unknown
  * @param ordered whether the order of the rows matters
  */
 record RowStream(
@@ -131,12 +131,22 @@ record RowStream(
                 .toList();
     }
 
-    /** Brings the rows of each task into {@code order}, unless they are in it. */
-    RowStream sortTasks(List<OrderKey> order) {
+    /**
+     * Brings the rows of each task into {@code order}, unless they are in it. With {@code groupsPartitions}, the values of the
+     * {@link #partitionKeys}, which are among the leading keys, follow each other in any order.
+     */
+    RowStream sortTasks(List<OrderKey> order, boolean groupsPartitions) {
         if (Collections.indexOfSubList(taskOrder, order) == 0) {
             return this;
         }
-        return append(node -> new PlanNode.Sort(node, toSortKeys(order), Relation.UNLIMITED), layout)
+        List<ColumnReference> columns = order.stream().map(OrderKey::column).toList();
+        int groupedKeyCount = groupsPartitions
+                ? partitionKeys.stream()
+                        .mapToInt(key -> columns.indexOf(key) + 1)
+                        .max()
+                        .orElse(0)
+                : 0;
+        return append(node -> new PlanNode.Sort(node, toSortKeys(order), Relation.UNLIMITED, groupedKeyCount), layout)
                 .withTaskOrder(order);
     }
 

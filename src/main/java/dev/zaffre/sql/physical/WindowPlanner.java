@@ -22,6 +22,9 @@ record WindowPlanner(Fragmenter fragmenter, Window window) {
     /** A rank filter costs more than it saves unless each worker has this many rows for each one within the limit. */
     private static final int MIN_FILTER_REDUCTION = 8;
 
+    /** Fewer rows fit the cache, so hashing them to buckets would not speed up their sort. */
+    private static final double MIN_GROUPED_ROW_COUNT = 100_000;
+
     RowStream plan(List<ColumnReference> required) {
         Map<ColumnReference, WindowCall> calls = new LinkedHashMap<>(window.calls());
         calls.keySet().retainAll(required);
@@ -36,9 +39,11 @@ record WindowPlanner(Fragmenter fragmenter, Window window) {
         window.listSortKeys().forEach(key -> inputs.add(key.column()));
         calls.values().forEach(call -> call.listColumns().forEach(inputs::add));
         List<ColumnReference> layout = fragmenter.listColumns(inputs);
-        RowStream rows = distribute(
-                        filterRanks(fragmenter.plan(window.input(), layout).select(layout)))
-                .sortTasks(window.listSortKeys());
+        RowStream input =
+                distribute(filterRanks(fragmenter.plan(window.input(), layout).select(layout)));
+        RowStream rows = input.sortTasks(
+                window.listSortKeys(),
+                !input.hasOneTask() && fragmenter.estimator.estimateRowCount(window.input()) >= MIN_GROUPED_ROW_COUNT);
         List<WindowCall> positionalCalls = calls.values().stream()
                 .map(call -> call.mapColumns(column -> (ColumnReference) RowStream.toPositions(column, layout)))
                 .toList();

@@ -17,8 +17,11 @@ import dev.zaffre.testing.OperatorHarness;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -48,6 +51,32 @@ final class SortOperatorTest {
         int batchSize = List.of(5, 100, 4096).get(random.nextInt(3));
         try (OperatorHarness harness = SpillHarness.createStarvedHarness(batchSize, TEMPORARY_DIRECTORY)) {
             checkRandomSort(harness, random, 20_000 + random.nextInt(40_000));
+        }
+    }
+
+    @Property(tries = 30, seed = "3", shrinking = ShrinkingMode.OFF)
+    void groupsAreAdjacentAndSortedInMemoryAndWhenSpilling(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Type> types = EdgeCaseRows.generateTypes(random, 6);
+        List<SortKey> order = SortModel.generateOrder(random, types.size());
+        List<List<Object>> rows = EdgeCaseRows.generateRows(random, types, random.nextInt(30_000));
+        try (OperatorHarness harness = random.nextInt(4) == 0
+                ? SpillHarness.createStarvedHarness(1024, TEMPORARY_DIRECTORY)
+                : new OperatorHarness(1024)) {
+            checkGroupedSort(harness, types, rows, order, 1 + random.nextInt(order.size()));
+        }
+    }
+
+    @Test
+    void aLargeGroupAndLargeRowsAreSortedAmongSmallOnes() {
+        Random random = new Random(4);
+        List<List<Object>> rows = IntStream.range(0, 200_000)
+                .mapToObj(row -> List.<Object>of(
+                        row % 4 == 0 ? random.nextLong(5_000) : 7L,
+                        String.valueOf(random.nextInt()).repeat(row % 1_000 == 0 ? random.nextInt(2_000) : 1)))
+                .toList();
+        try (OperatorHarness harness = new OperatorHarness(4096)) {
+            checkGroupedSort(harness, TYPES, rows, ORDER, 1);
         }
     }
 
@@ -167,6 +196,27 @@ final class SortOperatorTest {
                 new SortFactory(new PlanNode.Sort(new PlanNode.Values(types, List.of()), order, limit)));
 
         SortModel.assertSorted(actual, input, order, limit);
+    }
+
+    private static void checkGroupedSort(
+            OperatorHarness harness,
+            List<Type> types,
+            List<List<Object>> rows,
+            List<SortKey> order,
+            int groupedKeyCount) {
+        List<List<Object>> actual = harness.run(
+                createSource(types, rows),
+                EdgeCaseRows.createReencoder(1),
+                new SortFactory(new PlanNode.Sort(
+                        new PlanNode.Values(types, List.of()), order, Long.MAX_VALUE, groupedKeyCount)));
+
+        Comparator<List<Object>> groupOrder = SortModel.createComparator(order.subList(0, groupedKeyCount));
+        Set<List<Object>> groups = new TreeSet<>(groupOrder);
+        for (int index = 0; index < actual.size(); index++) {
+            boolean startsGroup = index == 0 || groupOrder.compare(actual.get(index - 1), actual.get(index)) != 0;
+            assertThat(groups.add(actual.get(index))).isEqualTo(startsGroup);
+        }
+        SortModel.assertSorted(actual.stream().sorted(groupOrder).toList(), rows, order, Long.MAX_VALUE);
     }
 
     private static SortFactory createSort(long limit) {

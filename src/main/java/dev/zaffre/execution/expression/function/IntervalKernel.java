@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.ScalarFunction;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
@@ -15,6 +16,10 @@ import java.time.temporal.ChronoUnit;
 record IntervalKernel(ScalarFunction function) implements Kernel {
     @Override
     public void apply(Invocation invocation) {
+        if (function == ScalarFunction.LENGTH_TO_INTERVAL || function == ScalarFunction.INTERVAL_LENGTH) {
+            convertLengths(invocation);
+            return;
+        }
         boolean returnsInterval = invocation.scratch().getType().equals(Type.INTERVAL);
         try {
             for (int row = 0; row < invocation.rowCount(); row++) {
@@ -33,12 +38,29 @@ record IntervalKernel(ScalarFunction function) implements Kernel {
         }
     }
 
+    /** These cannot fail, so they need no branch for NULL rows. The stored form of an interval holds its length. */
+    private void convertLengths(Invocation invocation) {
+        Buffer input = invocation.getArgument(0).values();
+        Buffer output = invocation.output();
+        int rowCount = invocation.rowCount();
+        if (function == ScalarFunction.INTERVAL_LENGTH) {
+            for (int row = 0; row < rowCount; row++) {
+                output.setLong(row, input.getLong(2L * row + 1));
+            }
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            long length = input.getLong(row);
+            output.setLong(2L * row, Integer.toUnsignedLong((int) (length / Interval.MICROS_PER_DAY)));
+            output.setLong(2L * row + 1, length);
+        }
+    }
+
     private long getField(Interval interval) {
         return switch (function) {
             case INTERVAL_MONTHS -> interval.months();
             case INTERVAL_DAYS -> interval.days();
-            case INTERVAL_MICROSECONDS -> interval.microseconds();
-            default -> interval.getLength();
+            default -> interval.microseconds();
         };
     }
 
@@ -48,7 +70,6 @@ record IntervalKernel(ScalarFunction function) implements Kernel {
         return switch (function) {
             case MAKE_INTERVAL ->
                 Interval.create(first.getLong(row), invocation.getArgument(1).getLong(row), last.getLong(row));
-            case LENGTH_TO_INTERVAL -> new Interval(0, 0, first.getLong(row)).justifyHours();
             case AGE -> computeAge(first.getLong(row), last.getLong(row));
             case ADD -> Interval.read(first, row).add(Interval.read(last, row));
             case SUBTRACT ->

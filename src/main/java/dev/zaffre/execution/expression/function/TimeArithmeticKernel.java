@@ -14,11 +14,28 @@ record TimeArithmeticKernel(ScalarFunction function, Type type) implements Kerne
         Buffer values = invocation.getArgument(0).values();
         Buffer amounts = invocation.getArgument(1).values();
         Buffer output = invocation.output();
+        if (function == ScalarFunction.TIME_DIFFERENCE
+                && type.kind() != Kind.DATE
+                && trySubtract(values, amounts, invocation.rowCount(), output)) {
+            return;
+        }
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (!invocation.isNull(row)) {
                 output.setLong(row, compute(values.getLong(row), amounts.getLong(row)));
             }
         }
+    }
+
+    /** Subtracts all rows, NULL ones included. Returns whether all operands are within 2^62, so finite and without overflow. */
+    private static boolean trySubtract(Buffer minuends, Buffer subtrahends, int rowCount, Buffer output) {
+        long signBits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long minuend = minuends.getLong(row);
+            long subtrahend = subtrahends.getLong(row);
+            signBits |= (minuend + (1L << 62)) | (subtrahend + (1L << 62));
+            output.setLong(row, minuend - subtrahend);
+        }
+        return signBits >= 0;
     }
 
     long compute(long value, long amount) {
