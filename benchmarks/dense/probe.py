@@ -107,6 +107,8 @@ class Probe:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind(self.addresses[options.node])
         self.cpu_names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+        # The nodes on loopback addresses may share their cores.
+        self.host_name = re.sub(r"^127\..*", "localhost", self.addresses[options.node][0])
         self.start_micros = self.last_join_micros = read_micros()
         self.begin_micros = self.end_micros = self.last_pong_micros = self.command = None
         self.joined_addresses = {self.addresses[options.node]}
@@ -275,7 +277,8 @@ class Probe:
             "node": self.options.node, "reference": self.options.reference, "worker_count": self.worker_count,
             "clock": sorted(self.best_pongs.values(), key=lambda sample: sample[1]), "micros_by_pool": micros_by_pool,
             "start": self.start_micros, "begin": self.begin_micros, "end": self.end_micros or now,
-            "probe_micros": (time.process_time_ns() - first_cpu_nanos) // 1000, "core_count": len(self.cpu_names)}
+            "probe_micros": (time.process_time_ns() - first_cpu_nanos) // 1000, "core_count": len(self.cpu_names),
+            "cores": [f"{self.host_name}:{name}" for name in sorted(self.cpu_names)]}
 
 
 def main():

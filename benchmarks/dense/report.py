@@ -9,7 +9,7 @@ import statistics
 from pathlib import Path
 
 from summary import STATES
-from timeline import QUERY_KINDS, Recording, find_marks, find_quantile, get_end
+from timeline import QUERY_KINDS, Query, Recording, count_cores, find_kind, find_marks, find_quantile, get_end
 
 SHARE_TITLES = {
     "coordinator": "before the launch", "start": "sending the start", "cpu": "computing", "preparation": "preparing", "pause": "JVM pause",
@@ -56,9 +56,19 @@ def list_bands(recording):
             yield kind, requests, "slowest 1%", 0.99, queries[count * 99 // 100 :]
 
 
+def count_workers(queries: list[Query]) -> int:
+    return max(1, round(statistics.mean(len(query.launch.workers) for query in queries)))
+
+
+def compute_limit_parts(recording: Recording, queries: list[Query], fraction: float, store_latency_micros: float) -> tuple[float, ...]:
+    """Returns the client's round trip, the echo, the CPU time and the store's round trip, all under the recording's load."""
+    has_lookup = any("Lookup" in row["pipelines"] for query in queries for row in query.rows)
+    return (recording.find_round_trip("coordinator", "reference_round_trips"), recording.find_echo_micros(count_workers(queries), fraction),
+            statistics.mean(map(recording.compute_cpu_time, queries)),
+            has_lookup * (store_latency_micros + recording.find_round_trip("worker", "store_round_trips")))
+
+
 def print_totals(recording, idle, bands, store_latency_micros):
-    client_round_trip = idle.find_round_trip("coordinator", "reference_round_trips")
-    store_round_trip = store_latency_micros + idle.find_round_trip("worker", "store_round_trips")
     rows = []
     for kind, requests, band, fraction, queries in bands:
         total = find_quantile((duration for _, duration in requests), fraction)
@@ -66,48 +76,50 @@ def print_totals(recording, idle, bands, store_latency_micros):
         if not queries:
             rows.append(row + ["-"] * 5)
             continue
-        worker_count = max(1, round(statistics.mean(len(query.launch.workers) for query in queries)))
-        has_lookup = any("Lookup" in row["pipelines"] for query in queries for row in query.rows)
-        parts = (client_round_trip, idle.find_echo_micros(worker_count, fraction),
-                 statistics.mean(map(recording.compute_cpu_time, queries)), has_lookup * store_round_trip)
+        worker_count = count_workers(queries)
+        parts = compute_limit_parts(recording, queries, fraction, store_latency_micros)
         rows.append(row + [format_millis(sum(parts)), f"{total / sum(parts):.1f}", " + ".join(map(format_millis, parts)), worker_count,
-                           format_millis(recording.find_echo_micros(worker_count, fraction))])
-    print_table("Totals in ms from the scheduled arrival, to a dashboard's last row or an analyst's first page:",
+                           format_millis(idle.find_echo_micros(worker_count, fraction))])
+    print_table("Totals in ms from the scheduled arrival, to an analyst's first page and otherwise to the last row; a change's from its submission:",
                 ["query", "request", "count", "refused or failed", "timelines", "p50 or p99", "limit", "ratio", "client + echo + CPU + store",
-                 "workers", "echo under load"], rows)
+                 "workers", "idle echo"], rows)
 
 
-def print_phases(bands):
+def format_phases(queries: list[Query]) -> list[str]:
     def list_phases(query):
         planning = query.spans["planning"]
         return [[planning["time"]], [get_end(planning)], [query.launch.time], find_marks(row["time"] for row in query.rows),
                 find_marks(row["time"] + row["scan_duration"] for row in query.rows), find_marks(map(get_end, query.rows)),
                 [get_end(query.root)], [query.end]]
 
-    rows = []
-    for kind, _, band, _, queries in bands:
-        start = statistics.mean(query.start for query in queries)
-        rows.append([kind, band, *(" / ".join(format_millis(statistics.mean(times) - start) for times in zip(*phase))
-                                   for phase in zip(*map(list_phases, queries)))])
+    start = statistics.mean(query.start for query in queries)
+    return [" / ".join(format_millis(statistics.mean(times) - start) for times in zip(*phase)) for phase in zip(*map(list_phases, queries))]
+
+
+def print_phases(bands):
+    rows = [[kind, band, *format_phases(queries)] for kind, _, band, _, queries in bands]
     print_table("When each phase ended, in mean ms from the arrival; on workers, for half / 90% / the last of them:",
                 ["query", "request", "planning began", "planned", "launched", "start arrived", "scans ended", "all tasks ended",
                  "root ended", "answered"], rows)
 
 
+def sum_states(queries: list[Query]) -> collections.Counter:
+    """Returns the time in each state of the first 90% of each query's workers."""
+    micros = collections.Counter()
+    for query in queries:
+        mark = find_marks(map(get_end, query.rows))[1]
+        finished_rows = [row for row in query.rows if get_end(row) <= mark]
+        for row in finished_rows:
+            times = {state: row[state] for state in STATES} | {
+                "coordinator": query.launch.time - query.start, "start": max(0, row["time"] - query.launch.time),
+                "finished": mark - get_end(row)}
+            times["other"] += max(0, row["duration"] - sum(row[state] for state in STATES))
+            micros.update({state: time / len(finished_rows) for state, time in times.items()})
+    return micros
+
+
 def print_shares(bands):
-    rows = []
-    for kind, _, band, _, queries in bands:
-        micros = collections.Counter()
-        for query in queries:
-            mark = find_marks(map(get_end, query.rows))[1]
-            finished_rows = [row for row in query.rows if get_end(row) <= mark]
-            for row in finished_rows:
-                times = {state: row[state] for state in STATES} | {
-                    "coordinator": query.launch.time - query.start, "start": max(0, row["time"] - query.launch.time),
-                    "finished": mark - get_end(row)}
-                times["other"] += max(0, row["duration"] - sum(row[state] for state in STATES))
-                micros.update({state: time / len(finished_rows) for state, time in times.items()})
-        rows.append([kind, band, *format_shares(micros, SHARE_TITLES)])
+    rows = [[kind, band, *format_shares(sum_states(queries), SHARE_TITLES)] for kind, _, band, _, queries in bands]
     print_table("The first 90% of a query's workers, in % of the time until they had finished:", ["query", "request", *SHARE_TITLES.values()], rows)
 
 
@@ -150,13 +162,40 @@ def print_machines(recording, prints_all):
           f"The probe took {100 * probe_share:.1f}% of a core.\n")
 
 
+def compute_cores_by_kind(recording: Recording) -> collections.Counter:
+    """Returns the cores that the tasks of each kind of request used. Writes and background work have no query."""
+    kinds_by_query = {span["id"]: kind for span in recording.reference.summary["span"] if span["id"] and (kind := find_kind(span))}
+    cores = collections.Counter()
+    for query_id, launches in recording.launches_by_query.items():
+        for launch in launches:
+            rows = recording.rows_by_attempt[launch.id] + [row for row in [recording.roots_by_attempt.get(launch.id)] if row]
+            kind = kinds_by_query.get(query_id) or classify_internal_attempt(rows)
+            for row in rows:
+                overlap = min(recording.end, get_end(row)) - max(recording.start, row["time"])
+                cores[kind] += row["cpu_total"] * max(0, overlap) / max(1, row["duration"]) / (recording.end - recording.start)
+    return cores
+
+
+def classify_internal_attempt(rows: list[dict]) -> str:
+    operators = format_operators(rows)
+    if "BuildImage" in operators:
+        return "image builds"
+    if "TableWrite" in operators:
+        return "view writes" if "Aggregate" in operators else "table writes"
+    return "reads of writes"
+
+
+def format_operators(rows: list[dict]) -> str:
+    operators = {operator for row in rows for operator in row["pipelines"].replace(",", "").split()}
+    return " ".join(sorted(operators - {"Output", "ExchangeSource", "Forward"}))
+
+
 def print_load(recording):
     """A phase consists of the attempts that run the same operators."""
     launches_by_phase = collections.defaultdict(list)
     for launch in sorted(recording.launches_by_query[""], key=lambda launch: launch.time):
-        pipelines = {pipeline for row in recording.rows_by_attempt[launch.id] for pipeline in row["pipelines"].split(", ")}
-        if pipelines and launch.time >= recording.start:
-            launches_by_phase[" ".join(sorted(set(" ".join(pipelines).split()) - {"Output", "ExchangeSource", "Forward"}))].append(launch)
+        if recording.rows_by_attempt[launch.id] and launch.time >= recording.start:
+            launches_by_phase[format_operators(recording.rows_by_attempt[launch.id])].append(launch)
     rows, cpu_micros, ends_by_node = [], 0, {}
     for phase, launches in launches_by_phase.items():
         rows_by_node = collections.defaultdict(list)
@@ -173,8 +212,8 @@ def print_load(recording):
                      format_counts((node for node, _ in causes), 1)])
     if not rows:
         return
-    total, limit = recording.end - recording.start, cpu_micros / sum(machine.summary["core_count"] for machine in recording.workers)
-    print(f"The load took {total / 1e6:.1f} s. Its limit is {limit / 1e6:.1f} s, the tasks' CPU time on all workers' cores: a ratio of {total / limit:.1f}.\n")
+    total, limit = recording.end - recording.start, cpu_micros * recording.compute_kernel_factor() / count_cores(recording.workers)
+    print(f"The load took {total / 1e6:.1f} s. Its limit is {limit / 1e6:.1f} s, the tasks' and the kernel's CPU time on all workers' cores: a ratio of {total / limit:.1f}.\n")
     print_table("Phases, in s from the start:", ["operators", "attempts", "workers", "first launch", "ended: half / 90% / last",
                                                   "CPU of a worker", "why the last was last", "most often last"], rows)
     mark, micros = find_marks(ends_by_node.values())[1], collections.Counter()
@@ -224,6 +263,8 @@ def main():
             print_phases(bands)
             print_shares(bands)
             print_causes(recording, bands, {record["query_id"]: record for record in records})
+            print_table("The tasks' CPU time:", ["work", "cores"],
+                        [[kind, f"{cores:.2f}"] for kind, cores in compute_cores_by_kind(recording).most_common()])
         print_machines(recording, options.all_machines)
 
 

@@ -4,11 +4,14 @@ import bisect
 import collections
 import functools
 import statistics
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from summary import STATES, read_summary
 
-QUERY_KINDS = ("D1", "D2", "D3", "D4", "A1", "A2", "A3")
+CHANGE_KINDS = ("ingestion", "product change", "correction", "erasure")
+QUERY_KINDS = ("D1", "D2", "D3", "D4", "A1", "A2", "A3", "ad hoc", *CHANGE_KINDS)
+OUTCOMES = ("COMPLETED", "CLOSED", "REFUSED", "UNSENT", "FAILED", "WRONG")
 # The fewest workers whose median is a baseline for the last of them.
 MIN_BASELINE_COUNT = 4
 
@@ -89,6 +92,17 @@ def get_end(row):
     return row["time"] + row["duration"]
 
 
+def find_kind(span: dict) -> str | None:
+    """Returns the kind of a client's request; None for any other span."""
+    if span["detail"] not in OUTCOMES:
+        return None
+    return span["phase"] if span["phase"] in (*QUERY_KINDS, "E1", "E2") else "ad hoc"
+
+
+def count_cores(machines: Iterable[Machine]) -> int:
+    return len({core for machine in machines for core in machine.summary["cores"]})
+
+
 class Recording:
     def __init__(self, paths):
         machines = [Machine(path) for path in paths]
@@ -123,8 +137,8 @@ class Recording:
         """Returns the client's span and the response time of each measured request. That of an analyst ends with the first page."""
         requests = []
         for span in self.reference.summary["span"]:
-            if span["phase"] == kind and self.start <= span["time"] < self.end:
-                response = span if kind[0] == "D" else self.spans_by_id[span["id"]].get("first page")
+            if find_kind(span) == kind and self.start <= span["time"] < self.end:
+                response = self.spans_by_id[span["id"]].get("first page") if kind[0] == "A" else span
                 if span["detail"] not in ("COMPLETED", "CLOSED"):
                     requests.append((span, float("inf")))
                 elif response:
@@ -149,13 +163,19 @@ class Recording:
         return Query("", launch.time, max(map(get_end, rows)), {}, [launch], launch, self.roots_by_attempt.get(launch.id), rows)
 
     def compute_cpu_time(self, query):
-        """Returns the time that the query's CPU before its response needs, if its workers share it evenly."""
+        """Returns the time that the query's CPU before its response needs with the kernel's, if its workers share it evenly."""
         def count_cpu(row):
             return row["cpu_total"] * min(1, max(0, query.end - row["time"]) / max(1, row["duration"]))
 
         rows = [row for launch in query.launches for row in self.rows_by_attempt[launch.id]]
-        core_count = sum(self.machines[node].summary["core_count"] for node in {row["node"] for row in rows})
-        return sum(map(count_cpu, rows)) / core_count + count_cpu(query.root)
+        core_count = count_cores(self.machines[row["node"]] for row in rows)
+        return (sum(map(count_cpu, rows)) / core_count + count_cpu(query.root)) * self.compute_kernel_factor()
+
+    @functools.cache
+    def compute_kernel_factor(self) -> float:
+        """Returns the busy time of the workers' cores over their user time."""
+        rates = [rate for machine in self.workers if (rate := machine.compute_rates(self.start, self.end))]
+        return 1 + sum(rate["kernel"] for rate in rates) / max(1, sum(rate["user"] for rate in rates))
 
     def explain_last_worker(self, query):
         """Returns the worker that delayed the attempt the most, and the state in which it lost the most against the median worker."""

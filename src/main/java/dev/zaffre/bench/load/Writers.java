@@ -172,7 +172,7 @@ public final class Writers {
         arrivals.forEach(
                 arrival -> records.accept(run.createRecord(kind.getClassName(), arrival, submission, rowCount)));
         SpanEvent.recordSpan(
-                kind.getClassName(), "", submission.nanos(), run.end().nanos());
+                kind.getClassName(), "", submission.nanos(), run.end().nanos(), run.outcome()::name);
         return isConfirmed;
     }
 }

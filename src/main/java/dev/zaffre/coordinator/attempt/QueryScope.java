@@ -50,7 +50,7 @@ public final class QueryScope {
         return owner;
     }
 
-    /** Returns the id of the client's query; empty for a write or a build. */
+    /** Returns the id of the client's query; empty for a write or a background build. */
     public String getQueryId() {
         return queryId;
     }
@@ -148,9 +148,10 @@ public final class QueryScope {
         addWork(release.thenApply(Usage::work));
     }
 
-    /** Records the releases and the work of a subquery or an image build that has ended. Any thread may call this. */
-    public void addBuild(QueryScope build) {
-        addWork(build.getReleases().thenApply(_ -> build.getWork()));
+    /** Gives a subquery or an image build this query's id, and records its releases and work at its {@code end}. Any thread may call this. */
+    public void addBuild(QueryScope build, CompletableFuture<?> end) {
+        build.setQueryId(queryId);
+        var _ = end.thenRun(() -> addWork(build.getReleases().thenApply(_ -> build.getWork())));
     }
 
     private synchronized void addWork(CompletableFuture<Work> release) {

@@ -15,14 +15,14 @@ import dev.zaffre.table.catalog.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
  * Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column.
  *
  * @param retryBudgets gives a subquery the budget of its query, and each build of a table's image a new one
- * @param endedScopes gets the scope of each plan before its result, so that the query that started it counts its work
+ * @param buildListener gets the scope of each plan before it starts, and a future that completes before its result
  */
 record BuildRunner(
         ExecutionServices services,
@@ -30,16 +30,18 @@ record BuildRunner(
         PlanMonitor monitor,
         Map<Integer, ImageDescriptor> inheritedImages,
         Function<QueryPlan, RetryBudget> retryBudgets,
-        Consumer<QueryScope> endedScopes)
+        BiConsumer<QueryScope, CompletableFuture<?>> buildListener)
         implements PlanRunner {
     BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) {
-        this(services, owner, monitor, Map.of(), services::createSharedBuildBudget, _ -> {});
+        this(services, owner, monitor, Map.of(), services::createSharedBuildBudget, (_, _) -> {});
     }
 
     @Override
     public CompletableFuture<List<List<Object>>> run(QueryPlan plan) {
         CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
         QueryScope scope = new QueryScope(owner, services.clock(), retryBudgets.apply(plan));
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        buildListener.accept(scope, end);
         var _ = rows.whenComplete((_, _) -> scope.cancel());
         TableSnapshot tables = services.buildTables().get();
         CollectingTarget target = new CollectingTarget(plan.getRoot().root().getOutputTypes());
@@ -50,7 +52,7 @@ record BuildRunner(
                     PlanExecution execution = new PlanExecution(stage, monitor, inheritedImages);
                     return execution.runAfter(execution.requestBuildStartPermit(), target);
                 })
-                .whenComplete((_, _) -> endedScopes.accept(scope))
+                .whenComplete((_, _) -> end.complete(true))
                 .whenCompleteAsync((_, _) -> tables.close(), services.clock())
                 .thenApply(_ -> rows.complete(target.getRows().stream()
                         .map(row -> List.of(requireNonNull(row.getFirst())))
