@@ -179,7 +179,8 @@ final class BuildImageOperator implements Operator {
         if (!BuildCluster.dependsOnBuilder(failure)) {
             throw failure;
         }
-        return new BuildRequest.Failure(failure.getCode(), failure.getMessage());
+        return new BuildRequest.Failure(
+                failure.getCode(), failure.getMessage(), failure.getSqlState().getCode());
     }
 
     private static boolean isDiskFailure(Throwable cause) {

@@ -2,6 +2,7 @@ package dev.zaffre.broadcast;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
@@ -44,7 +45,10 @@ final class BuildPlans {
         BuildRequest.Result result =
                 BuildRequest.parseJson((String) rows.getFirst().getFirst(), BuildRequest.Result.class);
         if (result.failure() != null) {
-            throw new ZaffreException(result.failure().code(), result.failure().message());
+            throw new ZaffreException(
+                    result.failure().code(),
+                    SqlState.findByCode(result.failure().sqlState()),
+                    result.failure().message());
         }
         return result;
     }

@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.join.image.SectionId;
 import dev.zaffre.plan.ColumnBounds;
+import dev.zaffre.transport.codec.Ignorable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,10 @@ record BuildRequest(
             List<ColumnBounds> bounds,
             @Nullable Failure failure) {}
 
-    record Failure(ErrorCode code, String message) {}
+    record Failure(
+            ErrorCode code,
+            String message,
+            @Ignorable @Nullable String sqlState) {}
 
     /** Returns the columns, followed by the index if it is requested. */
     List<String> listSectionNames() {

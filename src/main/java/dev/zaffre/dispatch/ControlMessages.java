@@ -3,8 +3,10 @@ package dev.zaffre.dispatch;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.FileGroup;
 import dev.zaffre.dispatch.layout.LayoutSpec;
@@ -314,5 +316,10 @@ public final class ControlMessages {
             ErrorCode code,
             String message,
             @Nullable NodeAddress unreachablePeer,
-            boolean isSuspicion) {}
+            boolean isSuspicion,
+            @Ignorable @Nullable String sqlState) {
+        public ZaffreException toException() {
+            return new ZaffreException(code, SqlState.findByCode(sqlState), message);
+        }
+    }
 }

@@ -165,7 +165,7 @@ public enum ScalarFunction {
     PRECISE_SUM,
     /** (result of POWER_SUMS, DOUBLE count of the values): the sum of their squared deviations from the mean. */
     SQUARED_DEVIATION_SUM,
-    /** (error code literal, message literal): fails if any row evaluates it. */
+    /** (error code literal, message literal [, SQLSTATE literal]): fails if any row evaluates it. Cluster version 11 ignores the state. */
     RAISE,
 
     /** (DOUBLE, DOUBLE): the exact product minus the rounded one. */

@@ -1,7 +1,7 @@
 package dev.zaffre.sql;
 
 import static dev.zaffre.plan.PlanningBudget.PLAN_EXPANSION_RATIO;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
@@ -317,7 +317,7 @@ public final class QueryPlanner {
             return step.get();
         } catch (StackOverflowError _) {
             // Each kind of nesting has its own limit, but a query can combine them.
-            throw createInvalidError("The query is nested too deeply");
+            throw createSizeError("The query is nested too deeply");
         }
     }
 }

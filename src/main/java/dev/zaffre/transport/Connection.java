@@ -1,8 +1,10 @@
 package dev.zaffre.transport;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Envelope.Kind;
+import dev.zaffre.transport.codec.Ignorable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
@@ -37,13 +39,18 @@ public final class Connection {
 
     private static final int EXPIRED = -1;
 
-    record RemoteError(ErrorCode code, String message) {}
+    /** {@code sqlState} is a string, so that a later release can add one. A node of cluster version 11 sends none. */
+    record RemoteError(
+            ErrorCode code,
+            String message,
+            @Ignorable @Nullable String sqlState) {}
 
     private record PendingCall<R>(Class<R> responseClass, CompletableFuture<Response<R>> future) {
         void complete(Envelope envelope, ByteBuf payload) throws IOException {
             if (envelope.kind() == Kind.ERROR) {
                 RemoteError error = envelope.readBody(RemoteError.class);
-                future.completeExceptionally(new ZaffreException(error.code(), error.message()));
+                future.completeExceptionally(
+                        new ZaffreException(error.code(), SqlState.findByCode(error.sqlState()), error.message()));
             } else if (!future.complete(new Response<>(envelope.readBody(responseClass), payload.retain()))) {
                 payload.release();
             }
@@ -273,7 +280,8 @@ public final class Connection {
         if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
             LOGGER.error("A request from {} failed", this, failure);
         }
-        RemoteError error = new RemoteError(failure.getCode(), failure.getMessage());
+        RemoteError error = new RemoteError(
+                failure.getCode(), failure.getMessage(), failure.getSqlState().getCode());
         sendMessage(Kind.ERROR, callId, "", error, Unpooled.EMPTY_BUFFER, Priority.CONTROL);
         return null;
     }

@@ -69,7 +69,13 @@ final class AttemptPeers {
             coordinator.send(
                     ControlMessages.FAILURE,
                     new Failure(
-                            attemptId, workerIndex, failure.getCode(), failure.getMessage(), unreachablePeer, false));
+                            attemptId,
+                            workerIndex,
+                            failure.getCode(),
+                            failure.getMessage(),
+                            unreachablePeer,
+                            false,
+                            failure.getSqlState().getCode()));
         }
     }
 
@@ -82,6 +88,6 @@ final class AttemptPeers {
         String message = "The worker at " + address + " does not respond to another worker";
         coordinator.send(
                 ControlMessages.FAILURE,
-                new Failure(attemptId, workerIndex, ErrorCode.WORKER_LOST, message, address, true));
+                new Failure(attemptId, workerIndex, ErrorCode.WORKER_LOST, message, address, true, null));
     }
 }

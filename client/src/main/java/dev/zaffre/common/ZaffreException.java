@@ -10,14 +10,30 @@ public class ZaffreException extends RuntimeException {
     private static final int MAX_MESSAGE_LENGTH = 8_000;
 
     private final ErrorCode code;
+    private final SqlState sqlState;
 
     public ZaffreException(ErrorCode code, String message) {
-        this(code, message, null);
+        this(code, null, message, null);
     }
 
+    /** The error has the SQLSTATE of {@code cause} if that has the same {@code code}. */
     public ZaffreException(ErrorCode code, String message, @Nullable Throwable cause) {
+        this(
+                code,
+                cause instanceof ZaffreException original && original.code == code ? original.sqlState : null,
+                message,
+                cause);
+    }
+
+    /** Without a {@code sqlState}, the error has the general one of its {@code code}. */
+    public ZaffreException(ErrorCode code, @Nullable SqlState sqlState, String message) {
+        this(code, sqlState, message, null);
+    }
+
+    private ZaffreException(ErrorCode code, @Nullable SqlState sqlState, String message, @Nullable Throwable cause) {
         super(UserText.truncateText(String.valueOf(message), MAX_MESSAGE_LENGTH), cause);
         this.code = code;
+        this.sqlState = sqlState == null ? SqlState.getDefault(code) : sqlState;
     }
 
     /** Removes the wrappers that futures add, and reports any uncategorized failure as an internal error. */
@@ -34,6 +50,11 @@ public class ZaffreException extends RuntimeException {
 
     public ErrorCode getCode() {
         return code;
+    }
+
+    /** Returns what the PostgreSQL protocol reports. An error that a client has received over HTTP has the general state of its code. */
+    public SqlState getSqlState() {
+        return sqlState;
     }
 
     @Override

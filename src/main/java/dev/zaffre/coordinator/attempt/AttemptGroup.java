@@ -237,8 +237,8 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                         .findFirst()
                         .map(worker -> worker.diagnoseBrokenLink(peer, members)))
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
-        AttemptEvent.Failed failed = new AttemptEvent.Failed(
-                attemptIndex, failure.workerIndex(), new ZaffreException(failure.code(), failure.message()));
+        AttemptEvent.Failed failed =
+                new AttemptEvent.Failed(attemptIndex, failure.workerIndex(), failure.toException());
         if (failure.isSuspicion()) {
             var _ = diagnosis.whenComplete((_, _) -> addEvent(new AttemptEvent.PeerUnresponsive(failed)));
         } else {

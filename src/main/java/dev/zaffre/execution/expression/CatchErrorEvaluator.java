@@ -1,5 +1,6 @@
 package dev.zaffre.execution.expression;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,26 +11,35 @@ import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.expression.function.Invocation;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** CATCH_ERROR, whose result is an error code, a space and a message. If a row fails, those of its batch are tried one by one. */
+/** CATCH_ERROR, whose result is an error code, a message and a SQLSTATE. If a row fails, those of its batch are tried one by one. */
 record CatchErrorEvaluator(SubsetEvaluator operand, ScratchVector scratch) implements Evaluator {
     /** The errors that a row's values cause, unlike a cancellation or a lack of memory. */
     private static final Set<ErrorCode> CAUGHT_CODES =
             Set.of(ErrorCode.INVALID_VALUE, ErrorCode.ARITHMETIC_ERROR, ErrorCode.UNSUPPORTED);
 
+    /** A node of cluster version 11 writes no SQLSTATE, and shows that of another as a part of the message. */
+    private static final Pattern ERROR_TEXT =
+            Pattern.compile("(\\w+) (.*?)(?: \\(SQLSTATE (\\w{5})\\))?", Pattern.DOTALL);
+
     /** The kernel of RETHROW_ERROR. */
     static void rethrowError(Invocation invocation) {
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (!invocation.isNull(row)) {
-                String[] parts =
-                        ((String) requireNonNull(JavaValues.get(invocation.getArgument(0), row))).split(" ", 2);
-                throw new ZaffreException(ErrorCode.valueOf(parts[0]), parts[1]);
+                Matcher parts =
+                        ERROR_TEXT.matcher((String) requireNonNull(JavaValues.get(invocation.getArgument(0), row)));
+                checkState(parts.matches());
+                throw new ZaffreException(
+                        ErrorCode.valueOf(parts.group(1)), SqlState.findByCode(parts.group(3)), parts.group(2));
             }
             invocation.output().setLong(row, 0);
         }
@@ -62,7 +72,9 @@ record CatchErrorEvaluator(SubsetEvaluator operand, ScratchVector scratch) imple
             if (!CAUGHT_CODES.contains(e.getCode())) {
                 throw e;
             }
-            return (e.getCode() + " " + e.getMessage()).getBytes(UTF_8);
+            return (e.getCode() + " " + e.getMessage() + " (SQLSTATE "
+                            + e.getSqlState().getCode() + ")")
+                    .getBytes(UTF_8);
         }
     }
 }

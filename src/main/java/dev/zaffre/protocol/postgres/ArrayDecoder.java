@@ -4,9 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.common.ArrayText;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.storage.postgres.ParameterDecoder;
+import dev.zaffre.storage.postgres.PostgresException;
 import dev.zaffre.storage.postgres.PostgresType;
-import dev.zaffre.storage.postgres.SqlState;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
@@ -41,7 +42,8 @@ final class ArrayDecoder {
 
     static void checkValueCount(int valueCount) {
         if (valueCount > MAX_VALUE_COUNT) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+            throw new PostgresException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "A statement has more than " + MAX_VALUE_COUNT + " parameters and array elements");
         }
     }

@@ -1,8 +1,8 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.Timeouts;
 import dev.zaffre.storage.postgres.PostgresException;
-import dev.zaffre.storage.postgres.SqlState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +83,11 @@ final class Cancellation {
     }
 
     private static PostgresException createCancellationError() {
-        return SqlState.QUERY_CANCELED.createError("The statement was cancelled by its client");
+        return new PostgresException(SqlState.QUERY_CANCELED, "The statement was cancelled by its client");
     }
 
     private static PostgresException createTimeoutError(Duration timeout) {
-        return SqlState.QUERY_CANCELED.createError(
-                "The statement exceeded statement_timeout=" + timeout.toMillis() + "ms");
+        return new PostgresException(
+                SqlState.QUERY_CANCELED, "The statement exceeded statement_timeout=" + timeout.toMillis() + "ms");
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.protocol.postgres;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.zaffre.common.SqlState;
 import dev.zaffre.sql.ast.Option;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
@@ -11,7 +12,7 @@ import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.storage.postgres.CopyOptions;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,8 @@ sealed interface Command {
                         .orElseGet(() -> new Select(text));
             case Statement.Explain explain
             when explain.statement() instanceof WriteStatement ->
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                throw new PostgresException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
                         "EXPLAIN of " + explain.statement().getCommandName() + " is not supported");
             case Statement.Explain _, Statement.ShowTables _, Statement.Describe _ -> new Select(text);
 

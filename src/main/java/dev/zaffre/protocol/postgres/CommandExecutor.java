@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Shorts;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.protocol.postgres.Command.Copy;
 import dev.zaffre.protocol.postgres.Command.Declare;
 import dev.zaffre.protocol.postgres.Command.EmptyCommand;
@@ -30,7 +31,7 @@ import dev.zaffre.sql.ast.SessionStatement.SetTransaction;
 import dev.zaffre.sql.ast.SessionStatement.Unlisten;
 import dev.zaffre.storage.postgres.BinaryCopyDecoder;
 import dev.zaffre.storage.postgres.CopyOptions;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import dev.zaffre.table.transaction.UploadTarget;
 import dev.zaffre.table.transaction.WriteTransaction;
 import java.util.List;
@@ -191,8 +192,8 @@ final class CommandExecutor {
     private void executeWrite(Portal portal, Write write, boolean isLastStatement, LongConsumer rowCountConsumer) {
         transaction.beginWrite(write, isLastStatement);
         if (portal.isStarted()) {
-            throw SqlState.INVALID_CURSOR_NAME.createError(
-                    "The portal has already executed its " + write.commandName());
+            throw new PostgresException(
+                    SqlState.INVALID_CURSOR_NAME, "The portal has already executed its " + write.commandName());
         }
         CopyOptions options = write.inputOptions();
         if (options == null) {
@@ -233,10 +234,13 @@ final class CommandExecutor {
                 requireNonNull(upload).appendBytes(data.bytes().array());
             case FrontendMessage.Flush _, FrontendMessage.Sync _ -> {}
             case FrontendMessage.CopyFail failure ->
-                throw SqlState.QUERY_CANCELED.createError("The client has aborted COPY: " + failure.reason());
+                throw new PostgresException(
+                        SqlState.QUERY_CANCELED, "The client has aborted COPY: " + failure.reason());
             default ->
-                throw SqlState.PROTOCOL_VIOLATION.createError("Expected the data of COPY, but received "
-                        + message.getClass().getSimpleName());
+                throw new PostgresException(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "Expected the data of COPY, but received "
+                                + message.getClass().getSimpleName());
         }
         steps.suspendSteps();
     }

@@ -8,6 +8,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ScratchDirectories;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.Units;
 import dev.zaffre.coordinator.query.ClientHeap;
 import dev.zaffre.memory.MemoryContext;
@@ -17,7 +18,6 @@ import dev.zaffre.storage.parquet.ParquetOutput;
 import dev.zaffre.storage.postgres.CopyDecoder;
 import dev.zaffre.storage.postgres.CopyOptions;
 import dev.zaffre.storage.postgres.PostgresException;
-import dev.zaffre.storage.postgres.SqlState;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -165,8 +165,10 @@ final class CopyUpload implements AutoCloseable {
     private void checkSpace() throws IOException {
         long byteCount = requireNonNull(file).getCount();
         if (byteCount > maxByteCount) {
-            throw SqlState.DISK_FULL.createError("The data of COPY exceeds " + Units.formatSize(maxByteCount)
-                    + ", the spool_limit or storage_limit of the user's resource group");
+            throw new PostgresException(
+                    SqlState.DISK_FULL,
+                    "The data of COPY exceeds " + Units.formatSize(maxByteCount)
+                            + ", the spool_limit or storage_limit of the user's resource group");
         }
         if (byteCount - checkedByteCount >= SPACE_CHECK_INTERVAL) {
             checkedByteCount = byteCount;

@@ -2,10 +2,11 @@ package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.protocol.http.TextValues;
 import dev.zaffre.storage.postgres.BinaryFormat;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.time.ZoneId;
 
 /** Writes DataRow messages. */
@@ -38,7 +39,8 @@ final class DataRowEncoder implements RowEncoder {
         for (int offset = 0; offset < length; offset += Long.BYTES) {
             long matches = TextValues.findByte(NativeMemory.getLong(address + offset), '\0');
             if (matches != 0 && offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE < length) {
-                throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+                throw new PostgresException(
+                        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
                         "A text value has the byte 0x00, which PostgreSQL's text format excludes; request binary results, or use COPY");
             }
         }

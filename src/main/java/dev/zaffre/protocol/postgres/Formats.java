@@ -1,6 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.common.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.util.List;
 
 /** Tells which values are binary. No flag means that all are text, and a single flag applies to all. */
@@ -14,7 +15,8 @@ record Formats(List<Boolean> binaryFlags) {
 
     void checkCount(int valueCount) {
         if (binaryFlags.size() > 1 && binaryFlags.size() != valueCount) {
-            throw SqlState.PROTOCOL_VIOLATION.createError(
+            throw new PostgresException(
+                    SqlState.PROTOCOL_VIOLATION,
                     "Bind has %d format codes, expected 0, 1 or %d".formatted(binaryFlags.size(), valueCount));
         }
     }

@@ -3,6 +3,7 @@ package dev.zaffre.protocol.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.SqlState;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.protocol.postgres.FrontendMessage.CancelRequest;
@@ -11,7 +12,7 @@ import dev.zaffre.protocol.postgres.FrontendMessage.Password;
 import dev.zaffre.protocol.postgres.FrontendMessage.Startup;
 import dev.zaffre.protocol.postgres.FrontendMessage.Terminate;
 import dev.zaffre.protocol.postgres.MessageDecoder.Frame;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -84,7 +85,7 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
             case Startup message -> handleStartup(context, message);
             case Password password -> startSession(context, password.token());
             case Terminate _ -> context.close();
-            default -> throw SqlState.PROTOCOL_VIOLATION.createError("Expected a password message");
+            default -> throw new PostgresException(SqlState.PROTOCOL_VIOLATION, "Expected a password message");
         }
     }
 
@@ -109,7 +110,8 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
 
     private void handleStartup(ChannelHandlerContext context, Startup message) {
         if (sslContext != null && !isEncrypted) {
-            throw SqlState.INVALID_AUTHORIZATION.createError("This port requires TLS: use sslmode=verify-full");
+            throw new PostgresException(
+                    SqlState.INVALID_AUTHORIZATION, "This port requires TLS: use sslmode=verify-full");
         }
         startup = message;
         List<String> options = message.parameters().keySet().stream()

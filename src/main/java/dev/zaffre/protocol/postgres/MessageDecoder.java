@@ -3,6 +3,7 @@ package dev.zaffre.protocol.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.protocol.postgres.FrontendMessage.Bind;
 import dev.zaffre.protocol.postgres.FrontendMessage.CancelRequest;
 import dev.zaffre.protocol.postgres.FrontendMessage.Close;
@@ -17,7 +18,6 @@ import dev.zaffre.protocol.postgres.FrontendMessage.Startup;
 import dev.zaffre.protocol.postgres.FrontendMessage.Sync;
 import dev.zaffre.protocol.postgres.FrontendMessage.Terminate;
 import dev.zaffre.storage.postgres.PostgresException;
-import dev.zaffre.storage.postgres.SqlState;
 import dev.zaffre.transport.http.HttpServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -232,6 +232,6 @@ final class MessageDecoder extends ByteToMessageDecoder {
     }
 
     private static PostgresException createError(String message) {
-        return SqlState.PROTOCOL_VIOLATION.createError(message);
+        return new PostgresException(SqlState.PROTOCOL_VIOLATION, message);
     }
 }

@@ -1,7 +1,8 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.common.SqlState;
 import dev.zaffre.protocol.postgres.Command.Declare;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ final class Portal implements AutoCloseable {
 
     ResultCursor getResult() {
         if (result == null) {
-            throw SqlState.INVALID_CURSOR_NAME.createError("The portal has no running query");
+            throw new PostgresException(SqlState.INVALID_CURSOR_NAME, "The portal has no running query");
         }
         return result;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.protocol.postgres.Command.QueryText;
 import dev.zaffre.sql.StatementDescription;
@@ -11,7 +12,6 @@ import dev.zaffre.sql.binder.ParameterDescription;
 import dev.zaffre.storage.postgres.ParameterDecoder;
 import dev.zaffre.storage.postgres.PostgresException;
 import dev.zaffre.storage.postgres.PostgresType;
-import dev.zaffre.storage.postgres.SqlState;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -105,7 +105,8 @@ final class PreparedStatement {
             QueryRunner runner,
             Consumer<List<@Nullable Object>> consumer) {
         if (encodedValues.size() != parameterOids.size()) {
-            throw SqlState.PROTOCOL_VIOLATION.createError(
+            throw new PostgresException(
+                    SqlState.PROTOCOL_VIOLATION,
                     "Bind has %d parameter values, expected %d".formatted(encodedValues.size(), parameterOids.size()));
         }
         Consumer<List<Integer>> decoder =

@@ -2,6 +2,7 @@ package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.query.QueryCatalog;
@@ -15,7 +16,7 @@ import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.storage.postgres.CopyOptions;
 import dev.zaffre.storage.postgres.ParameterDecoder;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import dev.zaffre.table.transaction.UploadTarget;
 import dev.zaffre.table.transaction.WriteTransaction;
 import java.nio.ByteBuffer;
@@ -150,8 +151,8 @@ final class QueryRunner {
     private static List<Command> parseScript(String sql) {
         List<ParsedStatement> statements = Parser.parseScript(sql);
         if (statements.size() > MAX_COMMAND_COUNT) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
-                    "The text has more than " + MAX_COMMAND_COUNT + " statements");
+            throw new PostgresException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "The text has more than " + MAX_COMMAND_COUNT + " statements");
         }
         return statements.isEmpty()
                 ? List.of(new Command.EmptyCommand())

@@ -7,6 +7,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.memory.Buffer;
@@ -14,7 +15,6 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.Page;
 import dev.zaffre.spool.PageCursor;
 import dev.zaffre.storage.postgres.PostgresException;
-import dev.zaffre.storage.postgres.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
@@ -120,8 +120,8 @@ final class ResultCursor implements AutoCloseable {
                 Long.MAX_VALUE,
                 page -> {
                     if (page.getNextOffset() > maxRowCount) {
-                        throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
-                                "The result has more than " + maxRowCount + " rows");
+                        throw new PostgresException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED, "The result has more than " + maxRowCount + " rows");
                     }
                     try (PageCursor cursor = query.openCursor(page)) {
                         while (values.size() < page.getNextOffset()) {

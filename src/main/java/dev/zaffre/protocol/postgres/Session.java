@@ -1,6 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.protocol.postgres.Command.Select;
 import dev.zaffre.protocol.postgres.FrontendMessage.Bind;
 import dev.zaffre.protocol.postgres.FrontendMessage.Close;
@@ -13,7 +14,6 @@ import dev.zaffre.protocol.postgres.FrontendMessage.Sync;
 import dev.zaffre.protocol.postgres.MessageWriter.Signal;
 import dev.zaffre.sql.system.SessionParameter;
 import dev.zaffre.storage.postgres.PostgresException;
-import dev.zaffre.storage.postgres.SqlState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -183,7 +183,7 @@ final class Session implements AutoCloseable {
             case Close close -> closeObject(close);
             case Flush _ -> writer.flush();
             case Sync _ -> {}
-            default -> throw SqlState.PROTOCOL_VIOLATION.createError("The client is already authenticated");
+            default -> throw new PostgresException(SqlState.PROTOCOL_VIOLATION, "The client is already authenticated");
         }
     }
 
@@ -270,8 +270,8 @@ final class Session implements AutoCloseable {
 
     private void prepareStatement(Parse parse, List<Command> commands) {
         if (commands.size() > 1) {
-            throw SqlState.SYNTAX_ERROR.createError(
-                    "A prepared statement has " + commands.size() + " commands, expected 1");
+            throw new PostgresException(
+                    SqlState.SYNTAX_ERROR, "A prepared statement has " + commands.size() + " commands, expected 1");
         }
         transaction.checkAllowed(commands.getFirst());
         transaction.prepareCommand(commands.getFirst());

@@ -1,9 +1,10 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.common.SqlState;
 import dev.zaffre.coordinator.query.ClientHeap;
 import dev.zaffre.protocol.postgres.FrontendMessage.Terminate;
 import dev.zaffre.protocol.postgres.MessageDecoder.Frame;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -152,7 +153,8 @@ final class SessionHandler extends ChannelDuplexHandler {
                     .schedule(
                             () -> exceptionCaught(
                                     context,
-                                    SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT.createError(
+                                    new PostgresException(
+                                            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                                             "The session exceeded idle_in_transaction_session_timeout="
                                                     + timeout.toMillis() + "ms; its transaction is rolled back")),
                             timeout.toMillis(),

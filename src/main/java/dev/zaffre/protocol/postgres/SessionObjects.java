@@ -1,8 +1,9 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.Units;
 import dev.zaffre.coordinator.query.ClientHeap;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,8 @@ final class SessionObjects implements AutoCloseable {
         if (name.isEmpty()) {
             removeStatement(name);
         } else if (statementsByName.containsKey(name)) {
-            throw SqlState.DUPLICATE_STATEMENT.createError("The prepared statement '" + name + "' already exists");
+            throw new PostgresException(
+                    SqlState.DUPLICATE_STATEMENT, "The prepared statement '" + name + "' already exists");
         }
         reserveBytes(computeSize(name, statement.getByteCount()));
         statementsByName.put(name, statement);
@@ -54,8 +56,8 @@ final class SessionObjects implements AutoCloseable {
 
     PreparedStatement getStatement(String name) {
         return findStatement(name)
-                .orElseThrow(() -> SqlState.INVALID_STATEMENT_NAME.createError(
-                        "The prepared statement '" + name + "' does not exist"));
+                .orElseThrow(() -> new PostgresException(
+                        SqlState.INVALID_STATEMENT_NAME, "The prepared statement '" + name + "' does not exist"));
     }
 
     void removeStatement(String name) {
@@ -73,7 +75,7 @@ final class SessionObjects implements AutoCloseable {
         if (name.isEmpty()) {
             closePortal(name);
         } else if (portalsByName.containsKey(name)) {
-            throw SqlState.DUPLICATE_CURSOR.createError("The cursor '" + name + "' already exists");
+            throw new PostgresException(SqlState.DUPLICATE_CURSOR, "The cursor '" + name + "' already exists");
         }
         reserveBytes(computeSize(name, portal.getByteCount()));
         portalsByName.put(name, portal);
@@ -93,8 +95,8 @@ final class SessionObjects implements AutoCloseable {
 
     Portal getPortal(String name) {
         return findPortal(name)
-                .orElseThrow(
-                        () -> SqlState.INVALID_CURSOR_NAME.createError("The cursor '" + name + "' does not exist"));
+                .orElseThrow(() -> new PostgresException(
+                        SqlState.INVALID_CURSOR_NAME, "The cursor '" + name + "' does not exist"));
     }
 
     boolean hasPortals() {
@@ -130,7 +132,8 @@ final class SessionObjects implements AutoCloseable {
 
     private void reserveBytes(long size) {
         if (byteCount + size > MAX_BYTE_COUNT) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+            throw new PostgresException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "The session's %d prepared statements and %d cursors reach the limit of %s; close some"
                             .formatted(
                                     statementsByName.size(), portalsByName.size(), Units.formatSize(MAX_BYTE_COUNT)));

@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.system.SessionParameter;
 import dev.zaffre.sql.system.TimeoutSettings;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -161,7 +162,8 @@ final class SessionParameters {
         Map<String, String> copy = new HashMap<>(values);
         copy.compute(key, (_, _) -> value);
         if (copy.size() > MAX_VALUE_COUNT && key.contains(".")) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+            throw new PostgresException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "The session has set more than " + MAX_VALUE_COUNT + " parameters");
         }
         return Map.copyOf(copy);
@@ -171,7 +173,8 @@ final class SessionParameters {
         Matcher option = STARTUP_OPTION.matcher(options);
         for (int offset = 0; offset < options.length(); offset = option.end()) {
             if (!option.region(offset, options.length()).lookingAt()) {
-                throw SqlState.SYNTAX_ERROR.createError(
+                throw new PostgresException(
+                        SqlState.SYNTAX_ERROR,
                         "options has '" + options.substring(offset) + "', expected -c name=value or --name=value");
             }
             if (option.group("key") != null) {

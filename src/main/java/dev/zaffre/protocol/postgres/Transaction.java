@@ -1,11 +1,12 @@
 package dev.zaffre.protocol.postgres;
 
 import com.google.common.collect.Lists;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.TransactionMode;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.system.SessionParameter;
-import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.storage.postgres.PostgresException;
 import dev.zaffre.table.transaction.WriteTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,8 @@ final class Transaction {
 
     void checkAllowed(Command command) {
         if (status == TransactionStatus.FAILED && !endsFailure(command)) {
-            throw SqlState.IN_FAILED_TRANSACTION.createError(
+            throw new PostgresException(
+                    SqlState.IN_FAILED_TRANSACTION,
                     "A statement of this transaction has failed; end the transaction with ROLLBACK");
         }
     }
@@ -49,8 +51,8 @@ final class Transaction {
     /** Precedes the start of {@code write}. */
     void beginWrite(Command.Write write, boolean isLastStatement) {
         if (parameters.isReadOnly() && !write.isReadOnly()) {
-            throw SqlState.READ_ONLY_TRANSACTION.createError(
-                    write.commandName() + " is not allowed in a read-only transaction");
+            throw new PostgresException(
+                    SqlState.READ_ONLY_TRANSACTION, write.commandName() + " is not allowed in a read-only transaction");
         }
         prepareCommand(write);
         writes.setCommitsNextStatement(status == TransactionStatus.IDLE && (isLastStatement || write.commitsItself()));
@@ -74,15 +76,16 @@ final class Transaction {
 
     void discardTemporaryRelations() {
         if (writes.findTemporarySchema() != null && (status != TransactionStatus.IDLE || hasWrites())) {
-            throw SqlState.ACTIVE_TRANSACTION.createError(
-                    "DISCARD cannot drop temporary tables inside a transaction block");
+            throw new PostgresException(
+                    SqlState.ACTIVE_TRANSACTION, "DISCARD cannot drop temporary tables inside a transaction block");
         }
         writes.discardTemporarySchema();
     }
 
     void requireBlock(String subject) {
         if (status == TransactionStatus.IDLE) {
-            throw SqlState.NO_ACTIVE_TRANSACTION.createError(subject + " requires a transaction; start one with BEGIN");
+            throw new PostgresException(
+                    SqlState.NO_ACTIVE_TRANSACTION, subject + " requires a transaction; start one with BEGIN");
         }
     }
 
@@ -98,7 +101,8 @@ final class Transaction {
         for (TransactionMode mode : modes) {
             switch (mode) {
                 case ISOLATION_LEVEL_REPEATABLE_READ, ISOLATION_LEVEL_SERIALIZABLE ->
-                    throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                    throw new PostgresException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
                             "Only the isolation level READ COMMITTED is supported: each statement reads the latest table versions");
                 case READ_ONLY, READ_WRITE ->
                     parameters.setValue(
@@ -116,7 +120,8 @@ final class Transaction {
         if (!savepoints.isEmpty() && savepoints.getLast().savepoint().equals(savepoint)) {
             count += savepoints.removeLast().count();
         } else if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+            throw new PostgresException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "The transaction has " + MAX_SAVEPOINT_COUNT + " savepoints; release some");
         }
         savepoints.add(new SavepointRun(savepoint, count));
@@ -172,7 +177,7 @@ final class Transaction {
         requireBlock("A savepoint");
         int index = Lists.transform(savepoints, run -> run.savepoint().name()).lastIndexOf(name);
         if (index < 0) {
-            throw SqlState.INVALID_SAVEPOINT.createError("The savepoint '" + name + "' does not exist");
+            throw new PostgresException(SqlState.INVALID_SAVEPOINT, "The savepoint '" + name + "' does not exist");
         }
         savepoints.subList(index + 1, savepoints.size()).clear();
     }

@@ -1,6 +1,6 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
@@ -109,7 +109,7 @@ final class BindContext {
         if (discardsResults
                 ? ++discardedBlockCount > MAX_DISCARDED_BLOCK_COUNT
                 : ++queryBlockCount > MAX_QUERY_BLOCK_COUNT) {
-            throw createInvalidError(
+            throw createSizeError(
                     "The query expands to more than " + MAX_QUERY_BLOCK_COUNT + " query blocks and joins");
         }
     }

@@ -3,7 +3,7 @@ package dev.zaffre.sql.binder;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.ast.Query;
@@ -64,10 +64,9 @@ public final class Binder {
         try {
             return planning.apply(binder.runPasses(inlinesWithQueries));
         } catch (ZaffreException e) {
-            if (!binder.hasWithQuery || e.getCode() != ErrorCode.INVALID_SQL) {
+            if (!binder.hasWithQuery || e.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
                 throw e;
             }
-            // The copies may have exceeded a size limit. Any other error occurs again.
             return planning.apply(
                     new Binder(bindRows, inputs, /* storesLargeQueries= */ true).runPasses(inlinesWithQueries));
         }

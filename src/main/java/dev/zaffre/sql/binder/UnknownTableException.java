@@ -1,6 +1,7 @@
 package dev.zaffre.sql.binder;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.Position;
 
@@ -9,6 +10,7 @@ public final class UnknownTableException extends ZaffreException {
     public UnknownTableException(Position position, String message) {
         super(
                 ErrorCode.INVALID_SQL,
+                SqlState.UNDEFINED_TABLE,
                 position.createError(ErrorCode.INVALID_SQL, message).getMessage());
     }
 }

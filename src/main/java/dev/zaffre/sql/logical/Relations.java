@@ -1,7 +1,7 @@
 package dev.zaffre.sql.logical;
 
 import static dev.zaffre.plan.Expressions.findColumns;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.Expression;
@@ -46,7 +46,7 @@ public final class Relations {
     /** Refuses a plan that is too large to optimize. Decorrelation repeats subtrees, so it can outgrow its text. */
     public static void checkSize(Relation relation) {
         if (exceedsSize(relation, MAX_NODE_COUNT)) {
-            throw createInvalidError("The query expands to more than " + MAX_NODE_COUNT + " relational operators");
+            throw createSizeError("The query expands to more than " + MAX_NODE_COUNT + " relational operators");
         }
     }
 

@@ -3,7 +3,7 @@ package dev.zaffre.sql.logical;
 import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.plan.Expressions.splitConjuncts;
 import static dev.zaffre.sql.logical.Relations.concatenate;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
@@ -190,7 +190,7 @@ public final class Scalars {
         Expression shared =
                 SharedOperands.isEnabled() ? SharedOperands.rewrite(expression, maxUncutDepth, isTooLarge) : expression;
         if (isTooLarge && !isWithinLimits(shared)) {
-            throw createInvalidError(
+            throw createSizeError(
                     "An expression expands to more than " + MAX_CALL_COUNT + " operations or " + MAX_DEPTH + " levels");
         }
         return shared;

@@ -1,6 +1,6 @@
 package dev.zaffre.sql.logical;
 
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.Expression;
@@ -243,7 +243,7 @@ public final class SharedOperands {
             stepDepths[index] = computeDepth(node, stepDepths);
             totalDepths[index] = computeDepth(node, totalDepths);
             if (totalDepths[index] > MAX_TOTAL_DEPTH) {
-                throw createInvalidError("An expression has more than " + MAX_TOTAL_DEPTH
+                throw createSizeError("An expression has more than " + MAX_TOTAL_DEPTH
                         + " levels with those of the columns that it reads");
             }
             if (index == nodes.size() - 1 || stepDepths[index] >= MAX_STEP_DEPTH || useCounts[index] > 1) {

@@ -1,6 +1,7 @@
 package dev.zaffre.sql.logical;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.Position;
 import java.util.function.Supplier;
@@ -11,6 +12,11 @@ public final class SqlErrors {
 
     public static ZaffreException createInvalidError(String message) {
         return new ZaffreException(ErrorCode.INVALID_SQL, message);
+    }
+
+    /** Returns the error of a query whose plan exceeds a size limit, which one with fewer copies of its WITH queries may meet. */
+    public static ZaffreException createSizeError(String message) {
+        return new ZaffreException(ErrorCode.INVALID_SQL, SqlState.STATEMENT_TOO_COMPLEX, message);
     }
 
     public static ZaffreException createUnsupportedError(String message) {
@@ -30,7 +36,7 @@ public final class SqlErrors {
         try {
             return step.get();
         } catch (ZaffreException e) {
-            throw position.createError(e.getCode(), String.valueOf(e.getMessage()));
+            throw position.createError(e.getCode(), e.getSqlState(), String.valueOf(e.getMessage()));
         }
     }
 }

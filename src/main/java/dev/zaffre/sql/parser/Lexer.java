@@ -3,6 +3,7 @@ package dev.zaffre.sql.parser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.parser.Token.Kind;
@@ -226,7 +227,7 @@ final class Lexer {
     }
 
     private ZaffreException createError(String message) {
-        return new Position(sql, tokenOffset).createError(ErrorCode.INVALID_SQL, message);
+        return new Position(sql, tokenOffset).createError(ErrorCode.INVALID_SQL, SqlState.SYNTAX_ERROR, message);
     }
 
     private char peekCharacter(int distance) {

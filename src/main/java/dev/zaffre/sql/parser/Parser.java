@@ -1,6 +1,7 @@
 package dev.zaffre.sql.parser;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Position;
@@ -149,7 +150,9 @@ public final class Parser {
             statement = new WriteStatementParser(tokens, queries).parseStatement(keyword.text());
         }
         if (statement == null) {
-            throw keyword.position().createError(ErrorCode.INVALID_SQL, "Syntax error at or near '" + keyword + "'");
+            throw keyword.position()
+                    .createError(
+                            ErrorCode.INVALID_SQL, SqlState.SYNTAX_ERROR, "Syntax error at or near '" + keyword + "'");
         }
         return statement;
     }

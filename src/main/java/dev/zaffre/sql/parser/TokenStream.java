@@ -3,6 +3,7 @@ package dev.zaffre.sql.parser;
 import com.google.common.primitives.Ints;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.Identifier;
@@ -265,10 +266,13 @@ final class TokenStream {
     }
 
     ZaffreException createSyntaxError() {
-        return createError(
-                peek().kind() == Kind.END
-                        ? "Syntax error at the end of the query"
-                        : "Syntax error at or near '" + UserText.truncateText(peek().text(), 40) + "'");
+        return getPosition()
+                .createError(
+                        ErrorCode.INVALID_SQL,
+                        SqlState.SYNTAX_ERROR,
+                        peek().kind() == Kind.END
+                                ? "Syntax error at the end of the query"
+                                : "Syntax error at or near '" + UserText.truncateText(peek().text(), 40) + "'");
     }
 
     ZaffreException createError(String message) {

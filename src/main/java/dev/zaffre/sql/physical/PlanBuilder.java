@@ -1,6 +1,6 @@
 package dev.zaffre.sql.physical;
 
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
@@ -199,7 +199,7 @@ final class PlanBuilder {
 
     private int addFragment(RowStream.Chain chain, Output output) {
         if (++counts.fragmentCount > MAX_FRAGMENT_COUNT) {
-            throw createInvalidError("The query needs more than " + MAX_FRAGMENT_COUNT + " fragments");
+            throw createSizeError("The query needs more than " + MAX_FRAGMENT_COUNT + " fragments");
         }
         fragments.add(new Fragment(
                 fragments.size(), chain.node(), chain.placement(), output, roundUp(chain.inputRowCount()), null));

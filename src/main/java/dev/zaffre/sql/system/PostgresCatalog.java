@@ -10,6 +10,7 @@ import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.PropertyResources;
 import dev.zaffre.common.SqlIdentifiers;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
@@ -249,6 +250,7 @@ public final class PostgresCatalog implements SystemCatalog {
             throw call.position()
                     .createError(
                             ErrorCode.INVALID_SQL,
+                            SqlState.STATEMENT_TOO_COMPLEX,
                             "The query expands to more than " + MAX_INLINED_CALL_COUNT + " calls of system functions");
         }
         if (!body.contains("$")) {
@@ -275,7 +277,7 @@ public final class PostgresCatalog implements SystemCatalog {
                 .map(parameter -> parameter.getValue(session.settings()))
                 .orElse(session.settings().get(key.toLowerCase(Locale.ROOT)));
         if (value == null && allowsMissing.equals(Scalars.FALSE)) {
-            throw SettingException.createUnknownKeyError(key);
+            throw SessionParameter.createUnknownKeyError(key);
         }
         return new Literal(Type.VARCHAR, value);
     }

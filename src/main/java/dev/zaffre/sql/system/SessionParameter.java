@@ -3,7 +3,10 @@ package dev.zaffre.sql.system;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.TimeZones;
+import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.optimizer.OptimizerRule;
@@ -89,14 +92,14 @@ public enum SessionParameter {
         if (key.contains(".") && key.length() <= MAX_VALUE_LENGTH) {
             return key.toLowerCase(Locale.ROOT);
         }
-        return findByKey(key).orElseThrow(() -> SettingException.createUnknownKeyError(key)).key;
+        return findByKey(key).orElseThrow(() -> createUnknownKeyError(key)).key;
     }
 
     /** Returns the value to store under {@code key}, or throws if {@code value} is not accepted. */
     public static String normalizeValue(String key, String value) {
         int maxLength = DISABLED_OPTIMIZER_RULES.key.equalsIgnoreCase(key) ? MAX_RULE_LIST_LENGTH : MAX_VALUE_LENGTH;
         if (value.length() > maxLength) {
-            throw SettingException.createInvalidValueError(
+            throw createInvalidValueError(
                     "%s has %d characters, expected up to %d".formatted(key, value.length(), maxLength));
         }
         return findByKey(key)
@@ -119,7 +122,7 @@ public enum SessionParameter {
         Set<OptimizerRule> rules = EnumSet.noneOf(OptimizerRule.class);
         for (String name : Splitter.on(',').trimResults().omitEmptyStrings().split(names)) {
             rules.add(OptimizerRule.findByName(name)
-                    .orElseThrow(() -> SettingException.createInvalidValueError(
+                    .orElseThrow(() -> createInvalidValueError(
                             "disabled_optimizer_rules has the unknown rule '%s', expected a name from system.optimizer_rules"
                                     .formatted(name))));
         }
@@ -138,7 +141,7 @@ public enum SessionParameter {
     /** Drivers compare the reported values with their canonical spelling. */
     private String toCanonicalValue(String value) {
         if (!valuePattern.matcher(value).matches()) {
-            throw SettingException.createInvalidValueError(
+            throw createInvalidValueError(
                     "%s is '%s', expected a value that matches %s".formatted(key, value, valuePattern));
         }
         return switch (this) {
@@ -152,11 +155,22 @@ public enum SessionParameter {
         };
     }
 
+    static ZaffreException createUnknownKeyError(String key) {
+        return new ZaffreException(
+                ErrorCode.INVALID_SQL,
+                SqlState.UNDEFINED_OBJECT,
+                "Unknown session parameter '" + UserText.truncateText(key, 100) + "'");
+    }
+
+    static ZaffreException createInvalidValueError(String message) {
+        return new ZaffreException(ErrorCode.INVALID_VALUE, SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+
     private static String normalizeZone(String value) {
         try {
             return TimeZones.normalizeSetting(value);
         } catch (ZaffreException e) {
-            throw SettingException.createInvalidValueError(e.getMessage());
+            throw createInvalidValueError(e.getMessage());
         }
     }
 }

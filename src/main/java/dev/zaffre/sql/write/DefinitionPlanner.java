@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
@@ -169,9 +170,11 @@ record DefinitionPlanner(TableResolver resolver) {
         ObjectKind kind = getKind(table);
         if (kind != expectedKind) {
             String keywords = kind.name().replace('_', ' ');
-            throw createInvalidError(
-                    name.position(),
-                    "%s is a %s; %s %s".formatted(name, keywords.toLowerCase(Locale.ROOT), advice, keywords));
+            throw name.position()
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "%s is a %s; %s %s".formatted(name, keywords.toLowerCase(Locale.ROOT), advice, keywords));
         }
     }
 

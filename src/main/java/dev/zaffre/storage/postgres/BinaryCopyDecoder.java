@@ -7,6 +7,7 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.columnar.ZoneOffsets;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
@@ -76,7 +77,8 @@ public final class BinaryCopyDecoder implements CopyDecoder {
     /** Values that Parquet cannot hold exactly, or that a cast must check, are text. */
     private static Type chooseType(Type target) {
         if (target.isArray()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY reads an array only in the formats text and csv");
+            throw new PostgresException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "COPY reads an array only in the formats text and csv");
         }
         return switch (target.kind()) {
             case BOOLEAN, REAL, DOUBLE -> target;
@@ -152,7 +154,8 @@ public final class BinaryCopyDecoder implements CopyDecoder {
                     e);
         }
         if (value instanceof String text && text.indexOf('\0') >= 0) {
-            throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+            throw new PostgresException(
+                    SqlState.CHARACTER_NOT_IN_REPERTOIRE,
                     "COPY, row %d: the value of column %s has the byte 0x00".formatted(rowNumber, target.name()));
         }
         JavaValues.append(
@@ -172,6 +175,6 @@ public final class BinaryCopyDecoder implements CopyDecoder {
     }
 
     private PostgresException createError(String problem) {
-        return SqlState.BAD_COPY_FILE_FORMAT.createError("COPY, row " + rowNumber + ": " + problem);
+        return new PostgresException(SqlState.BAD_COPY_FILE_FORMAT, "COPY, row " + rowNumber + ": " + problem);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.SqlState;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -49,14 +50,16 @@ public record CopyOptions(
         options.forEach((name, value) -> {
             String pattern = (isInput ? INPUT_PATTERNS_BY_OPTION : OUTPUT_PATTERNS_BY_OPTION).get(name);
             if (pattern == null || !value.matches(pattern)) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                throw new PostgresException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
                         "COPY does not support the option %s '%s'".formatted(name, value));
             }
         });
         Format format = Format.valueOf(options.getOrDefault("format", "text").toUpperCase(Locale.ROOT));
         for (String name : listInapplicableOptions(format)) {
             if (options.containsKey(name)) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                throw new PostgresException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
                         "The option %s does not apply to the format %s".formatted(name, format));
             }
         }
@@ -64,7 +67,8 @@ public record CopyOptions(
         String nullText = options.getOrDefault("null", format == Format.CSV ? "" : "\\N");
         String quote = options.getOrDefault("quote", "\"");
         if (nullText.contains(delimiter) || quote.equals(delimiter)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.createError(
+            throw new PostgresException(
+                    SqlState.INVALID_PARAMETER_VALUE,
                     "The NULL text '" + nullText + "' or the quote contains the delimiter");
         }
         String header = options.getOrDefault("header", "off").toLowerCase(Locale.ROOT);

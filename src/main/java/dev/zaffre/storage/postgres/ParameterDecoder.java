@@ -9,6 +9,7 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Numeric;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.UserText;
 import dev.zaffre.execution.expression.function.IntervalParser;
 import dev.zaffre.execution.expression.function.TextTypes;
@@ -47,8 +48,8 @@ public final class ParameterDecoder {
 
         String subject = "Parameter $" + (index + 1);
         PostgresType type = PostgresType.findByOid(oid)
-                .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.createError(
-                        subject + " has the unsupported type with OID " + oid));
+                .orElseThrow(() -> new PostgresException(
+                        SqlState.FEATURE_NOT_SUPPORTED, subject + " has the unsupported type with OID " + oid));
         try {
             if (!isBinary) {
                 return parseText(type, decodeUtf8(bytes, subject), zone);
@@ -118,7 +119,8 @@ public final class ParameterDecoder {
 
     private static Number requireInRange(Number value, String text, PostgresType type) {
         if (Double.isInfinite(value.doubleValue()) && !normalizeFloat(text).contains("Infinity")) {
-            throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
+            throw new PostgresException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                     "A parameter is out of range for the type " + type.getStandardName());
         }
         return value;

@@ -1,6 +1,7 @@
 package dev.zaffre.storage.postgres;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +14,18 @@ public final class PostgresException extends RuntimeException {
     private final SqlState state;
     private @Nullable String routine;
 
+    public PostgresException(SqlState state, String message) {
+        this(state, message, null);
+    }
+
     public PostgresException(SqlState state, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.state = state;
     }
 
     public static PostgresException createStaleStatementError(String reason) {
-        PostgresException error = SqlState.FEATURE_NOT_SUPPORTED.createError(
-                reason + "; prepare the statement again, or cast its parameters");
+        PostgresException error = new PostgresException(
+                SqlState.FEATURE_NOT_SUPPORTED, reason + "; prepare the statement again, or cast its parameters");
         error.routine = REVALIDATION_ROUTINE;
         return error;
     }

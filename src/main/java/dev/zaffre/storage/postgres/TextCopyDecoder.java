@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.Units;
 import dev.zaffre.memory.NativeMemory;
 import java.nio.ByteBuffer;
@@ -156,7 +157,8 @@ final class TextCopyDecoder implements CopyDecoder {
             fieldLength = 0;
             int end = options.isCsv() ? readCsvField(start) : readTextField(start);
             if (!Utf8.isWellFormed(field, 0, fieldLength) || hasNul()) {
-                throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+                throw new PostgresException(
+                        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
                         "COPY, line %d: the value of column %s is not UTF-8, or has the byte 0x00; name the file's encoding with the option ENCODING"
                                 .formatted(lineNumber, name));
             }
@@ -249,6 +251,6 @@ final class TextCopyDecoder implements CopyDecoder {
     }
 
     private PostgresException createError(String problem) {
-        return SqlState.BAD_COPY_FILE_FORMAT.createError("COPY, line " + lineNumber + ": " + problem);
+        return new PostgresException(SqlState.BAD_COPY_FILE_FORMAT, "COPY, line " + lineNumber + ": " + problem);
     }
 }

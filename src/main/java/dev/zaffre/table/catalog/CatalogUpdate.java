@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
 import dev.zaffre.plan.RelationName;
@@ -177,6 +178,7 @@ public final class CatalogUpdate {
         if (entry != null && !entry.dependentViewNames().isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
+                    SqlState.DEPENDENT_OBJECTS_EXIST,
                     "Cannot drop table %s, because the materialized views %s depend on it. Drop them first, or run DROP TABLE ... CASCADE"
                             .formatted(tableName, entry.dependentViewNames()));
         }

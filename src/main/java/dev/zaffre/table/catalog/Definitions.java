@@ -8,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
@@ -67,7 +68,8 @@ public record Definitions(CatalogUpdate update) {
                 && getState().findNames(EntryKind.SCHEMA, name).isEmpty()) {
             update.putEntry(EntryKind.SCHEMA, name, schema);
         } else if (!ifNotExists) {
-            throw createError("Schema " + name + " already exists");
+            throw new ZaffreException(
+                    ErrorCode.INVALID_SQL, SqlState.DUPLICATE_SCHEMA, "Schema " + name + " already exists");
         }
     }
 
@@ -80,6 +82,7 @@ public record Definitions(CatalogUpdate update) {
         if (!keys.isEmpty() && !isCascade) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
+                    SqlState.DEPENDENT_OBJECTS_EXIST,
                     "Cannot drop schema %s, because it has %s. Run DROP SCHEMA ... CASCADE to drop its %d relations too"
                             .formatted(name, RelationName.formatKey(keys.getFirst()), keys.size()));
         }
@@ -98,7 +101,10 @@ public record Definitions(CatalogUpdate update) {
             if (ifNotExists) {
                 return false;
             }
-            throw createError("A table or view named " + RelationName.formatKey(key) + " already exists");
+            throw new ZaffreException(
+                    ErrorCode.INVALID_SQL,
+                    SqlState.DUPLICATE_TABLE,
+                    "A table or view named " + RelationName.formatKey(key) + " already exists");
         }
         RelationName name = RelationName.parseKey(key);
         if (!name.isPublic()) {
@@ -287,6 +293,7 @@ public record Definitions(CatalogUpdate update) {
     private static ZaffreException createDependencyError(List<String> names, List<String> dependents) {
         return new ZaffreException(
                 ErrorCode.INVALID_REQUEST,
+                SqlState.DEPENDENT_OBJECTS_EXIST,
                 "Cannot drop %s, because the views %s depend on it. Drop them first, or run DROP ... CASCADE"
                         .formatted(String.join(", ", names), dependents));
     }

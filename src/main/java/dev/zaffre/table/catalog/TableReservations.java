@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.catalog.ReservationQueue.Target;
 import java.time.Duration;
@@ -116,6 +117,7 @@ public final class TableReservations {
     public static ZaffreException createTimeoutError(Duration lockTimeout) {
         return new ZaffreException(
                 ErrorCode.QUERY_TIMEOUT,
+                SqlState.LOCK_NOT_AVAILABLE,
                 "The wait for another write exceeded lock_timeout=" + lockTimeout.toMillis() + "ms");
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -42,7 +43,8 @@ public record RowFilter(List<Column> storedColumns, List<Column> readColumns, Li
 
     /** Fails with INVALID_REQUEST and {@code message} unless the filter of {@code requirement} is true for every row. */
     public RowFilter requireRows(PlanNode.Scan requirement, String message) {
-        return addCondition(requirement, TRUE, createFailure(ErrorCode.INVALID_REQUEST, message));
+        return addCondition(
+                requirement, TRUE, createFailure(ErrorCode.INVALID_REQUEST, SqlState.DATA_EXCEPTION, message));
     }
 
     /** Fails with INVALID_VALUE for a row that violates a constraint of {@code target}. */
@@ -55,6 +57,7 @@ public record RowFilter(List<Column> storedColumns, List<Column> readColumns, Li
             if (constraint.isNotNull()) {
                 checks.add(refuseIf(
                         createCondition(ScalarFunction.IS_NULL, value),
+                        SqlState.NOT_NULL_VIOLATION,
                         column + " is NOT NULL, but a new row has NULL in it"));
             }
             boolean isArray = value.type().equals(Type.VARCHAR.toArrayType());
@@ -68,6 +71,7 @@ public record RowFilter(List<Column> storedColumns, List<Column> readColumns, Li
                 checks.add(refuseIf(
                         createCondition(
                                 ScalarFunction.GREATER_THAN, length, Literal.of(Type.BIGINT, constraint.maxLength())),
+                        SqlState.STRING_TOO_LONG,
                         "%s is VARCHAR(%d)%s, but a new row has a longer value"
                                 .formatted(column, constraint.maxLength(), isArray ? "[]" : "")));
             }
@@ -109,13 +113,17 @@ public record RowFilter(List<Column> storedColumns, List<Column> readColumns, Li
                 Stream.concat(conjuncts.stream(), Stream.of(conjunct)).toList());
     }
 
-    private static Expression refuseIf(Expression violation, String message) {
-        return createCondition(ScalarFunction.CASE, violation, createFailure(ErrorCode.INVALID_VALUE, message), TRUE);
+    private static Expression refuseIf(Expression violation, SqlState state, String message) {
+        return createCondition(
+                ScalarFunction.CASE, violation, createFailure(ErrorCode.INVALID_VALUE, state, message), TRUE);
     }
 
-    private static Expression createFailure(ErrorCode code, String message) {
+    private static Expression createFailure(ErrorCode code, SqlState state, String message) {
         return createCondition(
-                ScalarFunction.RAISE, Literal.of(Type.VARCHAR, code.name()), Literal.of(Type.VARCHAR, message));
+                ScalarFunction.RAISE,
+                Literal.of(Type.VARCHAR, code.name()),
+                Literal.of(Type.VARCHAR, message),
+                Literal.of(Type.VARCHAR, state.getCode()));
     }
 
     private static Expression createCondition(ScalarFunction function, Expression... arguments) {

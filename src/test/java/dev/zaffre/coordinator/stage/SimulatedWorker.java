@@ -147,7 +147,8 @@ final class SimulatedWorker {
                         ErrorCode.WORKER_LOST,
                         "No response",
                         new NodeAddress(peer.id, 1),
-                        false);
+                        false,
+                        null);
                 node.runAfter(LINK_TIMEOUT, () -> coordinator.send(ControlMessages.FAILURE, failure));
             } else if (fault != null) {
                 reportFailure(start, ownIndex, new ZaffreException(fault, "Simulated on " + id));
@@ -178,7 +179,14 @@ final class SimulatedWorker {
         if (partsByAttemptId.containsKey(start.attemptId())) {
             coordinator.send(
                     ControlMessages.FAILURE,
-                    new Failure(start.attemptId(), workerIndex, failure.getCode(), failure.getMessage(), null, false));
+                    new Failure(
+                            start.attemptId(),
+                            workerIndex,
+                            failure.getCode(),
+                            failure.getMessage(),
+                            null,
+                            false,
+                            null));
         }
     }
 

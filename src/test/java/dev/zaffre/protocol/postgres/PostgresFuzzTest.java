@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.protocol.postgres.MessageDecoder.Frame;
 import dev.zaffre.sql.QueryPlanner;
@@ -15,7 +16,6 @@ import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.storage.postgres.ParameterDecoder;
 import dev.zaffre.storage.postgres.PostgresType;
-import dev.zaffre.storage.postgres.SqlState;
 import dev.zaffre.testing.Fuzzer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -2,6 +2,7 @@ package dev.zaffre.execution.expression.function;
 
 import dev.zaffre.columnar.Int128;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.Expression.Call;
@@ -34,7 +35,7 @@ final class ExactDivisionKernel implements Kernel {
     }
 
     static ZaffreException createDivisionByZeroError() {
-        return new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Division by zero");
+        return new ZaffreException(ErrorCode.ARITHMETIC_ERROR, SqlState.DIVISION_BY_ZERO, "Division by zero");
     }
 
     /** Divides two values whose magnitudes are below {@link Magnitudes#LIMIT}. */

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlState;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
@@ -68,7 +69,10 @@ public final class Kernels {
                 new PowerSumsKernel(call.function());
             case RAISE ->
                 _ -> {
-                    throw new ZaffreException(ErrorCode.valueOf(getLiteralText(call, 0)), getLiteralText(call, 1));
+                    throw new ZaffreException(
+                            ErrorCode.valueOf(getLiteralText(call, 0)),
+                            call.arguments().size() > 2 ? SqlState.findByCode(getLiteralText(call, 2)) : null,
+                            getLiteralText(call, 1));
                 };
             case AND,
                     OR,

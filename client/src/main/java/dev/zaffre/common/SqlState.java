@@ -1,4 +1,7 @@
-package dev.zaffre.storage.postgres;
+package dev.zaffre.common;
+
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The SQLSTATE codes that clients see. */
 public enum SqlState {
@@ -42,6 +45,7 @@ public enum SqlState {
     DISK_FULL("53100"),
     OUT_OF_MEMORY("53200"),
     PROGRAM_LIMIT_EXCEEDED("54000"),
+    STATEMENT_TOO_COMPLEX("54001"),
     LOCK_NOT_AVAILABLE("55P03"),
     QUERY_CANCELED("57014"),
     ADMIN_SHUTDOWN("57P01"),
@@ -59,7 +63,32 @@ public enum SqlState {
         return code;
     }
 
-    public PostgresException createError(String message) {
-        return new PostgresException(this, message, null);
+    /** Returns null if {@code code} is absent, or is one of a later release. */
+    public static @Nullable SqlState findByCode(@Nullable String code) {
+        return Stream.of(values())
+                .filter(state -> state.code.equals(code))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Returns the state of an error that has no more specific one than its {@code errorCode}. */
+    static SqlState getDefault(ErrorCode errorCode) {
+        return switch (errorCode) {
+            case INVALID_SQL -> INVALID_STATEMENT;
+            case UNSUPPORTED -> FEATURE_NOT_SUPPORTED;
+            case ARITHMETIC_ERROR -> NUMERIC_VALUE_OUT_OF_RANGE;
+            case INVALID_VALUE, INVALID_REQUEST -> DATA_EXCEPTION;
+            case PAGE_TOO_LARGE -> PROGRAM_LIMIT_EXCEEDED;
+            case UNAUTHENTICATED -> INVALID_PASSWORD;
+            case WRITE_CONFLICT -> SERIALIZATION_FAILURE;
+            case COMMIT_UNKNOWN -> STATEMENT_COMPLETION_UNKNOWN;
+            case FORBIDDEN, PERMISSION_DENIED -> INSUFFICIENT_PRIVILEGE;
+            case CANCELLED, QUERY_TIMEOUT, QUERY_EXPIRED -> QUERY_CANCELED;
+            case MEMORY_LIMIT_EXCEEDED -> OUT_OF_MEMORY;
+            case DATA_CORRUPT -> DATA_CORRUPTED;
+            case BUSY -> INSUFFICIENT_RESOURCES;
+            case DISK_FULL, STORAGE_LIMIT_EXCEEDED -> DISK_FULL;
+            default -> errorCode.isRetryable() ? SYSTEM_ERROR : INTERNAL_ERROR;
+        };
     }
 }
