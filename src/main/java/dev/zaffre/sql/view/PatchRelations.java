@@ -93,7 +93,7 @@ public record PatchRelations(ViewDefinition definition, ColumnRegistry columns, 
     }
 
     private Rows computeGroups(SourceRows rows) {
-        Rows groups = getView().aggregateSources(rows.tables(), getView().listKeyValues(), rows.conditions());
+        Rows groups = getView().aggregateSources(rows, getView().listKeyValues());
         Relation answer = ViewMatch.answerFromFirstView(
                 (Relation.Aggregate) groups.relation(), rows.finerViews(), columns, uniqueKeys);
         return getView().countNulls(new Rows(answer, groups.outputs()));

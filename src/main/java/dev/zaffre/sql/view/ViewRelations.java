@@ -57,7 +57,7 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     public Rows createOutputRows(List<TableSchema> tables, ZoneId zone) {
         List<Expression> zoneName = List.of(Scalars.toLiteral(TimeZones.formatName(zone)));
         List<Expression> keys = concatenate(zoneName, listKeyValues());
-        Rows groups = aggregateSources(tables, instantiateAll(definition.groupKeys(), keys), List.of());
+        Rows groups = aggregateSources(SourceRows.of(tables), instantiateAll(definition.groupKeys(), keys));
         List<Expression> inputs = concatenate(zoneName, groups.outputs());
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> outputs = definition.outputs().stream()
@@ -69,7 +69,7 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
 
     /** Returns the stored columns for the join of {@code tables}, one row for each group. */
     public Rows computeStates(List<TableSchema> tables) {
-        return toStoredRows(countNulls(aggregateSources(tables, listKeyValues(), List.of())));
+        return toStoredRows(countNulls(aggregateSources(SourceRows.of(tables), listKeyValues())));
     }
 
     /** Replaces each COUNT of a result of {@link #aggregateSources} by the number of its NULL arguments. */
@@ -143,16 +143,22 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
         return definition.keys().stream().map(NamedValue::value).toList();
     }
 
-    /** Returns the groups of {@code keyValues} among the rows that pass {@code conditions}: those, followed by the aggregate of each state. */
-    Rows aggregateSources(List<TableSchema> tables, List<Expression> keyValues, List<Expression> conditions) {
+    /** Returns the groups of {@code keyValues} among {@code sourceRows}: those, followed by the aggregate of each state. */
+    Rows aggregateSources(SourceRows sourceRows, List<Expression> keyValues) {
         List<ColumnReference> inputs = new ArrayList<>();
+        List<ColumnReference> extraInputs = new ArrayList<>();
         List<QueryBlock.Operand> operands = new ArrayList<>();
         for (Source source : definition.sources()) {
             // The scan offers all columns, as that of any query does, so that other views can match it.
-            TableSchema table = tables.get(operands.size());
+            TableSchema table = sourceRows.tables().get(operands.size());
             BiMap<ColumnReference, TableColumn> scanColumns = HashBiMap.create();
             table.columns().forEach(column -> scanColumns.put(columns.create(table, column), column));
             source.columns().forEach(column -> inputs.add(scanColumns.inverse().get(getColumn(table, column))));
+            if (operands.isEmpty()) {
+                sourceRows
+                        .extraColumns()
+                        .forEach(column -> extraInputs.add(scanColumns.inverse().get(getColumn(table, column))));
+            }
             Scan scan = new Scan(table, scanColumns, List.of());
             operands.add(
                     source.isOuter()
@@ -172,8 +178,10 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                             state.function(),
                             argument == null ? null : columns.assign(instantiate(argument, inputs), assignments)));
         }
-        Relation rows =
-                QueryBlock.join(operands, instantiateAll(concatenate(definition.filters(), conditions), inputs));
+        Relation rows = QueryBlock.join(
+                operands,
+                instantiateAll(
+                        concatenate(definition.filters(), sourceRows.conditions()), concatenate(inputs, extraInputs)));
         return new Rows(
                 new Aggregate(Relations.extend(rows, assignments), keys, aggregations),
                 concatenate(keys, aggregations.keySet()));

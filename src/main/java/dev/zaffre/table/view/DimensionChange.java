@@ -9,7 +9,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition.Source;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.view.ChangedRowFilter;
+import dev.zaffre.sql.view.ChangedKeyFilter;
 import dev.zaffre.sql.view.RowChange;
 import dev.zaffre.sql.view.SourceRows;
 import dev.zaffre.table.catalog.TableSnapshot;
@@ -56,7 +56,7 @@ record DimensionChange(
             if (!dimensionNames.contains(name)) {
                 continue;
             }
-            ChangedRowFilter filter = ChangedRowFilter.forDimension(after.getDefinition(), index);
+            ChangedKeyFilter filter = ChangedKeyFilter.create(after.getDefinition(), index);
             if (filter == null) {
                 return Scalars.TRUE;
             }
@@ -105,11 +105,14 @@ record DimensionChange(
         if (condition.equals(Scalars.TRUE)) {
             return null;
         }
-        SourceRows rows = describeRows(plans);
+        SourceRows rows = describeRows(plans).withConditions(List.of(condition));
         return new RowChange(
                 new SourceRows(
-                        before.listSourceTables(rows.tables().getFirst()), List.of(condition), rows.finerViews()),
-                new SourceRows(rows.tables(), List.of(condition), rows.finerViews()),
+                        before.listSourceTables(rows.tables().getFirst()),
+                        List.of(),
+                        rows.conditions(),
+                        rows.finerViews()),
+                rows,
                 /* onlyRemovesRows= */ false);
     }
 
@@ -118,6 +121,7 @@ record DimensionChange(
         TableSchema fact = plans.createScope(after.getFact(), listFactFiles());
         return new SourceRows(
                 after.listSourceTables(fact),
+                List.of(),
                 List.of(),
                 otherViews.stream()
                         .flatMap(other -> Stream.ofNullable(restrictView(other, fact, plans)))

@@ -2,49 +2,47 @@ package dev.zaffre.table.view;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import dev.zaffre.plan.Expression;
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.Futures;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.sql.view.ChangedRowFilter;
+import dev.zaffre.sql.view.RemovedRowFilter;
 import dev.zaffre.sql.view.RowChange;
 import dev.zaffre.sql.view.SourceRows;
 import dev.zaffre.table.catalog.ViewCoverage;
 import dev.zaffre.table.coverage.CoverageUnit;
 import dev.zaffre.table.coverage.FileSet;
 import dev.zaffre.table.metadata.PartSubset;
+import dev.zaffre.table.view.ViewReviser.Attempt;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * An update replaces the {@code removedFiles} of a unit by {@code addedFiles}, which have some of their rows.
  *
  * @param before the view before the update
  * @param after the same units, checked against the updated tables
+ * @param filtersByFileIds shared by the views of the change, so that they compare each set of files once
  */
 record FactRemoval(
         ViewCoverage before,
         ViewCoverage after,
         CoverageUnit getUnit,
         List<PartSubset> removedFiles,
-        List<PartSubset> addedFiles)
+        List<PartSubset> addedFiles,
+        Map<LongSet, CompletableFuture<RemovedRowFilter>> filtersByFileIds)
         implements UnitChange {
-    /** With more removed rows, a {@link ChangedRowFilter} passes over an eighth of the rows. */
-    private static final int MAX_FILTERED_ROW_COUNT = 8_192;
-
     /** A difference is computed up to twice, and the states are rewritten too. So it must have far fewer rows than the unit. */
     private static final int MIN_SAVING_FACTOR = 3;
 
-    /**
-     * Returns the changes of the units that lose a small part of their rows.
-     *
-     * @param originsByFileId for a new fact file, the one that it has replaced; that may also be new
-     */
-    static List<UnitChange> listChanges(ViewCoverage before, ViewCoverage after, Map<Long, Long> originsByFileId) {
+    /** Returns the changes of the units that lose a small part of their rows. */
+    static List<UnitChange> listChanges(Attempt attempt, ViewCoverage before, ViewCoverage after) {
+        Map<Long, Long> originsByFileId = attempt.originsByFileId();
         ListMultimap<Long, PartSubset> filesByOrigin = ArrayListMultimap.create();
         for (PartSubset subset : after.getPendingFiles()) {
             subset.fileIndexes().stream()
@@ -68,7 +66,8 @@ record FactRemoval(
                         .boxed()
                         .flatMap(id -> filesByOrigin.get(id).stream())
                         .toList();
-                FactRemoval removal = new FactRemoval(before, after, unit, removedFiles, addedFiles);
+                FactRemoval removal =
+                        new FactRemoval(before, after, unit, removedFiles, addedFiles, attempt.removalFilters());
                 if (MIN_SAVING_FACTOR * removal.countAggregatedRows() < PartSubset.countRows(removal.listFactFiles())) {
                     changes.add(removal);
                 }
@@ -99,28 +98,33 @@ record FactRemoval(
     public RowChange describeDifference(MaintenancePlans plans) {
         TableSchema removed = plans.createScope(before.getFact(), removedFiles);
         TableSchema added = plans.createScope(after.getFact(), addedFiles);
-        ChangedRowFilter filter = findFilter();
-        List<Expression> conditions = filter == null
-                ? List.of()
-                : List.of(filter.createCondition(plans.fetchRows(relations ->
-                        filter.listChangedKeys(removed, added, MAX_FILTERED_ROW_COUNT, relations.columns()))));
+        if (!isFiltered()) {
+            return new RowChange(
+                    SourceRows.of(after.listSourceTables(removed)),
+                    SourceRows.of(after.listSourceTables(added)),
+                    /* onlyRemovesRows= */ true);
+        }
+        RemovedRowFilter filter = Futures.getResult(filtersByFileIds.computeIfAbsent(
+                PartSubset.collectFileIds(listComparedFiles()),
+                _ -> CompletableFuture.supplyAsync(
+                        () -> RemovedRowFilter.compute(
+                                removed,
+                                added,
+                                createRows -> plans.fetchRows(relations -> createRows.apply(relations.columns()))),
+                        BlockingTasks::start)));
         return new RowChange(
-                new SourceRows(after.listSourceTables(removed), conditions, List.of()),
-                new SourceRows(after.listSourceTables(added), conditions, List.of()),
+                filter.selectRows(after.getDefinition(), after.listSourceTables(removed)),
+                filter.selectRows(after.getDefinition(), after.listSourceTables(added)),
                 /* onlyRemovesRows= */ true);
     }
 
     @Override
     public SourceRows describeRows(MaintenancePlans plans) {
-        return new SourceRows(
-                after.listSourceTables(plans.createScope(after.getFact(), listFactFiles())), List.of(), List.of());
+        return SourceRows.of(after.listSourceTables(plans.createScope(after.getFact(), listFactFiles())));
     }
 
-    private @Nullable ChangedRowFilter findFilter() {
-        return addedFiles.isEmpty() || countRemovedRows() > MAX_FILTERED_ROW_COUNT
-                ? null
-                : ChangedRowFilter.forRemoval(
-                        after.getDefinition(), after.getFact().getManifest().schema());
+    private boolean isFiltered() {
+        return !addedFiles.isEmpty() && countRemovedRows() <= RemovedRowFilter.MAX_ROW_COUNT;
     }
 
     private long countRemovedRows() {
@@ -128,7 +132,7 @@ record FactRemoval(
     }
 
     private long countAggregatedRows() {
-        return findFilter() == null ? PartSubset.countRows(listComparedFiles()) : countRemovedRows();
+        return isFiltered() ? countRemovedRows() : PartSubset.countRows(listComparedFiles());
     }
 
     private static long findFirstOrigin(long fileId, Map<Long, Long> originsByFileId) {

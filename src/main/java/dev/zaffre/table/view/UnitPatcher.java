@@ -76,7 +76,7 @@ final class UnitPatcher {
 
     /** Returns successors of the units that lose fact rows. {@code before} and {@code after} have the same dimensions. */
     List<BuiltUnit> removeFactRows(Attempt attempt, ViewCoverage before, ViewCoverage after) {
-        return patchUnits(attempt, after, FactRemoval.listChanges(before, after, attempt.originsByFileId()));
+        return patchUnits(attempt, after, FactRemoval.listChanges(attempt, before, after));
     }
 
     /** Returns successors of the units that keep their fact files. The units of {@code before} are for {@code earlierFingerprints}. */

@@ -13,6 +13,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.sql.view.RemovedRowFilter;
 import dev.zaffre.table.catalog.EntryKind;
 import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.catalog.TableVersion;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,7 @@ final class ViewReviser {
      *
      * @param rewrites those of the fact table
      * @param originsByFileId for each fact file that has the remaining rows of another one, that file
+     * @param removalFilters see {@link FactRemoval}
      * @param releaseLocks precedes each plan, so that other changes commit meanwhile
      */
     record Attempt(
@@ -74,6 +77,7 @@ final class ViewReviser {
             TableSnapshot after,
             List<Rewrite> rewrites,
             Map<Long, Long> originsByFileId,
+            Map<LongSet, CompletableFuture<RemovedRowFilter>> removalFilters,
             Runnable releaseLocks) {}
 
     /** The work of the background maintenance: {@code discardedUnits} are aggregated again from their fact files. */

@@ -8,6 +8,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.ViewBinding;
+import dev.zaffre.sql.view.RemovedRowFilter;
 import dev.zaffre.table.catalog.CatalogState;
 import dev.zaffre.table.catalog.CatalogUpdate;
 import dev.zaffre.table.catalog.Definitions;
@@ -23,6 +24,7 @@ import dev.zaffre.table.view.ViewReviser.Cause;
 import dev.zaffre.table.view.ViewReviser.Request;
 import dev.zaffre.table.view.ViewReviser.Revision;
 import dev.zaffre.table.write.StateWriter;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -153,6 +156,7 @@ public final class ViewUpdater implements UpdateExtension {
             Consumer<String> beginAggregation)
             throws IOException {
         Map<ViewCoverage, CompletableFuture<Optional<Revision>>> revisions = new HashMap<>();
+        Map<LongSet, CompletableFuture<RemovedRowFilter>> removalFilters = new ConcurrentHashMap<>();
         for (String name : viewNames) {
             ViewCoverage view = after.getTables().findView(name);
             if (view == null) {
@@ -168,6 +172,7 @@ public final class ViewUpdater implements UpdateExtension {
                     after,
                     update.getRewrites(factName),
                     update.getFileOrigins(),
+                    removalFilters,
                     () -> beginAggregation.accept(factName));
             if (!reviser.isUnaffected(attempt)) {
                 revisions.put(
