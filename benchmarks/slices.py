@@ -55,9 +55,10 @@ SLICES = {
     "store": Slice(f"--slice store:{','.join(map(str, STORE_RANKS))}", 2, "sales", ("D3", "D4", "A3")),
     "product": Slice(f"--slice product:150/{BUCKET_COUNT}", 10, "sales_by_product", ("A1", "A1 LIKE")),
     "customer": Slice(f"--slice customer:150/{BUCKET_COUNT}", 30, "sales_by_customer", ("A2",)),
-    "category": Slice("--slice category:0", 2, "sales_by_category_product", ("D2",)),
-    # 1/1,200 of the sales has nearly all of the 40,000 groups of a day.
-    "sample": Slice("--sales-rows 1460000000", 4, "sales_by_store_category", ("D1",)),
+    # These are the rows that D2 reads while the view is in the order of the categories.
+    "category": Slice("--slice category:0", 2, "sales_by_date_product", ("D2",)),
+    # 1/1,200 of the sales has all 320 groups of a day.
+    "sample": Slice("--sales-rows 1460000000", 4, "sales_by_region_category", ("D1",)),
     "plain": Slice(f"--shard 0/{BUCKET_COUNT}", 8, None, tuple(RATES)),
 }
 

@@ -51,7 +51,7 @@ run_steady() {
 statements="$(grep -v '^--' "$script_directory/layout.sql")"
 measure_command 'ALTER TABLE' "$zaffre" sql --url "$url" --execute "${statements%%;*}"
 for _ in 1 2; do measure_command '16M rows without views' load_dates week 2026-12-24; done
-measure_command 'Four views' "$zaffre" sql --url "$url" --execute "${statements#*;}"
+measure_command 'The views' "$zaffre" sql --url "$url" --execute "${statements#*;}"
 for _ in 1 2; do measure_command '16M rows with views' load_dates week 2026-12-24; done
 "$zaffre" table list --state-dir "$state_directory" | grep '^sales' | cut -d '|' -f 1,3-5 | tr -s ' '
 

@@ -16,7 +16,7 @@ DIMENSION_QUERIES = {
     "customer_profile": "SELECT customer_id, segment::segment_enum segment, loyalty_tier::loyalty_tier_enum loyalty_tier, "
                         "city::city_enum city FROM customer_profile_file",
 }
-# The last four tables have the keys of the views in layout.sql, and the dimensions' columns as well.
+# The last four tables are pre-aggregated for the same queries as the views in layout.sql, and have the dimensions' columns as well.
 MONTHLY_QUERIES = {
     "by_store": """SELECT sale_id, sale_date, sale_time, s.store_id::SMALLINT store_id, product_id, customer_id,
         channel::channel_enum channel, quantity::TINYINT quantity, amount::DECIMAL(9,2) amount, sku, product_name, brand, category,
