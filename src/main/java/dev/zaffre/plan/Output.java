@@ -1,7 +1,9 @@
 package dev.zaffre.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How the rows of a fragment's tasks reach the one fragment that consumes them. */
@@ -46,8 +48,25 @@ public sealed interface Output {
      *
      * @param fragmentId that producer
      * @param keys those of the output's keys that equal the scanned {@code columnNames}, in their order
+     * @param placementsByFragment for each other producer whose rows are on the workers of their buckets, the scan that places them:
+     *     its own, or that of its input. It has the same {@code bucketCount}.
      */
-    record Buckets(int fragmentId, List<Integer> keys, List<String> columnNames, int bucketCount) {}
+    record Buckets(
+            int fragmentId,
+            List<Integer> keys,
+            List<String> columnNames,
+            int bucketCount,
+            @Ignorable Map<Integer, Buckets> placementsByFragment) {
+        public Buckets(int fragmentId, List<Integer> keys, List<String> columnNames, int bucketCount) {
+            this(fragmentId, keys, columnNames, bucketCount, Map.of());
+        }
+
+        /** Returns the buckets that the producer {@code producerId} scans; absent if it is no such scan. */
+        public @Nullable Buckets findScannedBuckets(int producerId) {
+            Buckets buckets = placementsByFragment.getOrDefault(producerId, this);
+            return buckets.fragmentId == producerId ? buckets : null;
+        }
+    }
 
     /**
      * From a SOURCE fragment to a PARTITIONED one, so that each task gets one range of {@code order}, and equal keys meet.

@@ -32,6 +32,7 @@ final class BucketExecutionTest {
             "SELECT code, count(*), sum(id) FROM hashed GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 20";
     private static final String UNIQUE_GROUPS =
             "SELECT count(*), sum(n * n), sum(total % 97) FROM (SELECT count(*) AS n, sum(id) AS total FROM %s GROUP BY code) g";
+    private static final String OTHER_ROWS = "(SELECT id, code AS label FROM facts WHERE id >= 100)";
     private static final List<String> STATEMENTS = List.of(
             GROUPS,
             "SELECT count(DISTINCT code) FROM hashed",
@@ -153,6 +154,44 @@ final class BucketExecutionTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"off", "always"})
+    void aJoinOfInputsWithTheSameBucketsSendsNoRows(String hedging) throws IOException {
+        Map<String, String> settings = Map.of(
+                "query.hedging", hedging,
+                "exchange.fan_in", "2",
+                "exchange.max_partitions", "2",
+                "broadcast.max_size", "64KB",
+                "planner.partitioned_join_rows", "0");
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, WORKER_COUNT, List.of(), settings);
+                ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(
+                    client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)') AS SELECT * FROM facts");
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE TABLE other WITH (distribute_by = 'hash(label)') AS SELECT id, code AS label FROM facts WHERE id >= 100");
+            List<String> joins = List.of(
+                    "SELECT count(*), sum(a.id - b.id) FROM hashed a JOIN other b ON b.label = a.code",
+                    "SELECT count(*), sum(a.id - b.id) FROM hashed a LEFT JOIN (SELECT label, max(id) AS id FROM other GROUP BY 1) b ON b.label = a.code");
+            for (String sql : joins) {
+                assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + sql)))
+                        .contains("PartitionedJoin");
+                if (hedging.equals("off")) {
+                    assertThat(measureSentBytes(cluster, client, sql))
+                            .as(sql)
+                            .isLessThan(measureSentBytes(cluster, client, sql.replace("other", OTHER_ROWS)) / 3);
+                }
+            }
+            verifyJoins(client, joins, OTHER_ROWS);
+
+            QueryRows.fetchAll(client, "INSERT INTO other SELECT id, code FROM facts WHERE id < 100");
+            String allRows = OTHER_ROWS.replace("100", "0");
+            verifyJoins(client, joins, allRows);
+            cluster.stopNode("worker-1");
+            verifyJoins(client, joins, allRows);
+        }
+    }
+
     @Test
     void aFilterOnEveryHashColumnReadsOnlyItsBucketsAndTheTail() throws IOException {
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
@@ -252,6 +291,15 @@ final class BucketExecutionTest {
                     Math.min(minByteCount, cluster.sumMetric("zaffre_transport_sent_bytes_total") - startByteCount);
         }
         return minByteCount;
+    }
+
+    private static void verifyJoins(ZaffreClient client, List<String> joins, String otherRows) throws IOException {
+        for (String sql : joins) {
+            assertThat(QueryRows.fetchAll(client, sql))
+                    .as(sql)
+                    .isEqualTo(QueryRows.fetchAll(
+                            client, sql.replace("hashed", "facts").replace("other", otherRows)));
+        }
     }
 
     private static void verifyStatements(ZaffreClient client, int firstId) throws IOException {

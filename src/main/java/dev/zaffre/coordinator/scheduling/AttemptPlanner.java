@@ -92,6 +92,8 @@ public final class AttemptPlanner {
 
     private Map<Integer, ScanPlacement> placeScans(LayoutRequest request, ClusterView view, WorkerStates workers) {
         Map<Integer, ScanPlacement> scans = new HashMap<>();
+        // The scans of one table read a bucket on the same worker, so that their join is local.
+        Map<String, Map<Integer, Integer>> holdersByTable = new HashMap<>();
         for (Fragment fragment : request.plan().fragments()) {
             if (fragment.getSource() instanceof PlanNode.Scan scan) {
                 List<Split> splits = request.splitsByFragment().get(fragment.id());
@@ -110,8 +112,10 @@ public final class AttemptPlanner {
                                 getPlacement,
                                 view.getNumbering(),
                                 request.keepsFilesWhole(),
-                                bucketRotation.chooseHolders(
-                                        scan.tableName(), workerIdsByBucket, view.getNumbering(), workers)));
+                                holdersByTable.computeIfAbsent(
+                                        scan.tableName() + '@' + scan.tableVersion(),
+                                        _ -> bucketRotation.chooseHolders(
+                                                scan.tableName(), workerIdsByBucket, view.getNumbering(), workers))));
             }
         }
         return scans;
@@ -168,8 +172,10 @@ public final class AttemptPlanner {
 
     /** Returns nothing unless {@code fragment} scans the buckets by which its output may be routed. */
     private @Nullable BucketReaders createBucketReaders(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
-        Output.Buckets buckets = fragment.output() instanceof Output.Hash hash ? hash.buckets() : null;
-        return buckets != null && buckets.fragmentId() == fragment.id()
+        Output.Buckets buckets = fragment.output() instanceof Output.Hash hash && hash.buckets() != null
+                ? hash.buckets().findScannedBuckets(fragment.id())
+                : null;
+        return buckets != null
                 ? BucketReaders.create(
                         tables.getManifestIndex(scan).getManifest(),
                         buckets,

@@ -3,7 +3,9 @@ package dev.zaffre.dispatch.layout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import dev.zaffre.dispatch.layout.WorkerGrid.Range;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
@@ -11,15 +13,19 @@ import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Places the tasks of a PARTITIONED fragment on the workers that read the hash buckets of the fragment {@code scanId}.
  *
- * <p>A scan of only its own worker's buckets has streams to that worker's reducers alone. Every other producer computes the
+ * <p>A producer that has only its own worker's buckets, as both sides of a join may, has streams to that worker's reducers alone.
+ * Every other producer computes the
  * bucket of each row, and sends the row to that bucket's reducers.
  */
 record BucketShuffle(TaskLayout layout, Fragment fragment, Output.Hash output, int scanId, BucketOwners owners) {
@@ -28,30 +34,61 @@ record BucketShuffle(TaskLayout layout, Fragment fragment, Output.Hash output, i
         int[] workerIndexes =
                 IntStream.of(owners.workersByBucket()).distinct().sorted().toArray();
         List<TaskGroupBuilder> reducers = addGroups(workerIndexes);
-        Map<Boolean, List<TaskGroupBuilder>> producersByIsScan =
-                producers.stream().collect(Collectors.partitioningBy(producer -> producer.fragment.id() == scanId));
-        List<TaskGroupBuilder> scans = requireNonNull(producersByIsScan.get(true));
+        Map<Integer, Set<Integer>> localWorkersByFragment = new HashMap<>();
+        Predicate<TaskGroupBuilder> isLocal = producer -> localWorkersByFragment
+                .computeIfAbsent(producer.fragment.id(), this::findLocalWorkers)
+                .contains(producer.workerIndex);
+        Map<Boolean, List<TaskGroupBuilder>> producersByIsDirect = producers.stream()
+                .collect(Collectors.partitioningBy(
+                        producer -> producer.fragment.id() == scanId || isLocal.test(producer)));
+        List<TaskGroupBuilder> directProducers = requireNonNull(producersByIsDirect.get(true));
         List<TaskGroupBuilder> senders = addRelays(
-                requireNonNull(producersByIsScan.get(false)), relayChain, TaskGroupBuilder.countTasks(reducers));
+                requireNonNull(producersByIsDirect.get(false)), relayChain, TaskGroupBuilder.countTasks(reducers));
         if (senders.isEmpty() && owners.shufflingWorkers().isEmpty()) {
             // With a hop for each worker, a backup repeats only the reducers of the workers that it replaces.
-            for (TaskGroupBuilder scan : scans) {
-                TaskGroupBuilder reducer = reducers.get(Arrays.binarySearch(workerIndexes, scan.workerIndex));
-                new Hop(output, List.of(reducer)).connect(List.of(scan));
-            }
+            Multimaps.asMap(Multimaps.index(directProducers, producer -> producer.workerIndex))
+                    .forEach((workerIndex, ownProducers) -> new Hop(
+                                    output, List.of(reducers.get(Arrays.binarySearch(workerIndexes, workerIndex))))
+                            .connect(ownProducers));
             return reducers;
         }
-        for (TaskGroupBuilder scan : scans) {
-            if (!owners.shufflingWorkers().contains(scan.workerIndex)) {
-                scan.setConsumerIndex(Arrays.binarySearch(workerIndexes, scan.workerIndex));
+        for (TaskGroupBuilder producer : directProducers) {
+            if (isLocal.test(producer)) {
+                producer.setConsumerIndex(Arrays.binarySearch(workerIndexes, producer.workerIndex));
             }
-            senders.add(scan);
+            senders.add(producer);
         }
         List<Integer> reducersByBucket = IntStream.of(owners.workersByBucket())
                 .mapToObj(workerIndex -> Arrays.binarySearch(workerIndexes, workerIndex))
                 .toList();
         new Hop(output, reducers, 0, 0, 1, reducersByBucket, 0).connect(senders);
         return reducers;
+    }
+
+    /** Returns the workers on which the producer {@code fragmentId} has rows only of the buckets that they own. */
+    private Set<Integer> findLocalWorkers(int fragmentId) {
+        LayoutSpec spec = layout.getSpec();
+        Output.Buckets placement = spec.limits().sizesByCores()
+                ? requireNonNull(output.buckets()).placementsByFragment().get(fragmentId)
+                : null;
+        BucketOwners holders = placement != null
+                ? requireNonNull(spec.scansByFragment().get(placement.fragmentId()))
+                        .bucketOwners()
+                : fragmentId == scanId ? owners : null;
+        if (holders == null) {
+            return Set.of();
+        }
+        Set<Integer> workers = new HashSet<>(Ints.asList(holders.workersByBucket()));
+        // The reducers of an earlier shuffle have received only their own buckets.
+        if (placement == null || placement.fragmentId() == fragmentId) {
+            workers.removeAll(holders.shufflingWorkers());
+        }
+        for (int bucket = 0; bucket < holders.workersByBucket().length; bucket++) {
+            if (holders.workersByBucket()[bucket] != owners.workersByBucket()[bucket]) {
+                workers.remove(holders.workersByBucket()[bucket]);
+            }
+        }
+        return workers;
     }
 
     private List<TaskGroupBuilder> addGroups(int[] workerIndexes) {

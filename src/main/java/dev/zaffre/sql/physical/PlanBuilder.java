@@ -171,7 +171,7 @@ final class PlanBuilder {
                 positions,
                 createChain(input, combiner),
                 roundUp(uncombinedRowCount),
-                buckets == null ? null : buckets.toOutput(fragments.size()));
+                buckets == null ? null : buckets.toOutput(input, fragments));
         return exchange(input, output, Placement.PARTITIONED, rowCount).withPartitionKeys(keys);
     }
 

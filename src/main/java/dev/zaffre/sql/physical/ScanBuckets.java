@@ -3,6 +3,7 @@ package dev.zaffre.sql.physical;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,16 +46,63 @@ record ScanBuckets(int chainIndex, List<Integer> keys, ScanProperties properties
         return null;
     }
 
-    /** The stream's first chain has {@code firstFragmentId}, and the others follow. */
-    Output.Buckets toOutput(int firstFragmentId) {
+    /** The chains of {@code rows} will follow the earlier {@code fragments}. */
+    Output.Buckets toOutput(RowStream rows, List<Fragment> fragments) {
+        Map<Integer, Output.Buckets> placementsByFragment = new TreeMap<>();
+        for (int index = 0; index < rows.chains().size(); index++) {
+            int fragmentId = fragments.size() + index;
+            Output.Buckets placement =
+                    index == chainIndex ? null : findPlacement(rows.chains().get(index), fragmentId, fragments);
+            if (placement != null && placement.bucketCount() == properties.bucketCount()) {
+                placementsByFragment.put(fragmentId, placement);
+            }
+        }
         return new Output.Buckets(
-                firstFragmentId + chainIndex, keys, properties.hashColumns(), properties.bucketCount());
+                fragments.size() + chainIndex,
+                keys,
+                properties.hashColumns(),
+                properties.bucketCount(),
+                placementsByFragment);
     }
 
-    /** Returns the scanned column whose stored value is in output {@code index} of every row of {@code step}. */
-    private static Optional<String> traceColumn(PlanNode step, int index) {
-        if (step instanceof PlanNode.Scan scan) {
-            return Optional.of(scan.columns().get(scan.outputs().get(index)).name());
+    /** Returns the buckets by which the rows of {@code chain} are placed, if its {@link #keys} are their hash columns, in order. */
+    private Output.@Nullable Buckets findPlacement(Chain chain, int fragmentId, List<Fragment> fragments) {
+        if (chain.scanProperties() != null) {
+            ScanProperties scan = chain.scanProperties().get();
+            List<String> names = keys.stream()
+                    .flatMap(key -> traceColumn(chain.node(), key).stream())
+                    .toList();
+            return names.size() == keys.size() && names.equals(scan.hashColumns())
+                    ? new Output.Buckets(fragmentId, keys, names, scan.bucketCount())
+                    : null;
+        }
+        if (chain.node().listSteps().getFirst() instanceof PlanNode.RemoteSource source
+                && fragments.get(source.fragmentIds().getFirst()).output() instanceof Output.Hash hash
+                && hash.buckets() != null
+ && hash.buckets().keys()
+                        .equals(keys.stream()
+                                .map(key -> findSourceColumn(chain.node(), key))
+                                .toList())) {
+Output.Buckets buckets = hash.buckets();
+            return new Output.Buckets(buckets.fragmentId(), keys, buckets.columnNames(), buckets.bucketCount());
+        }
+        return null;
+    }
+
+    /** Returns the scanned column whose stored value is in output {@code index} of every row of {@code chain}. */
+    private static Optional<String> traceColumn(PlanNode chain, int index) {
+        int sourceIndex = findSourceColumn(chain, index);
+        return sourceIndex >= 0 && chain.listSteps().getFirst() instanceof PlanNode.Scan scan
+                ? Optional.of(
+                        scan.columns().get(scan.outputs().get(sourceIndex)).name())
+                : Optional.empty();
+    }
+
+    /** Returns the output of the chain's source whose value is in output {@code index} of every row of {@code step}, or -1. */
+    private static int findSourceColumn(PlanNode step, int index) {
+        PlanNode input = step.input();
+        if (input == null) {
+            return index;
         }
         int inputIndex = switch (step) {
             case PlanNode.Project project
@@ -67,7 +116,7 @@ record ScanBuckets(int chainIndex, List<Integer> keys, ScanProperties properties
             when index < join.probeOutputs().size() -> join.probeOutputs().get(index);
             default -> -1;
         };
-        return inputIndex < 0 ? Optional.empty() : traceColumn(requireNonNull(step.input()), inputIndex);
+        return inputIndex < 0 ? -1 : findSourceColumn(input, inputIndex);
     }
 
     /** The keys are the leading columns of an image. In an inner join, each equals its probe key, in the same encoding. */

@@ -17,10 +17,12 @@ public final class BucketPlacement {
 
     /**
      * Returns the workers of each bucket of a new layout. Consecutive buckets start at consecutive workers. Fewer buckets than
-     * workers are spaced evenly around the ring, so that their replicas are on further workers, which can share their scans.
+     * workers are spaced evenly around the ring, so that their replicas are on further workers, which can share their scans. Tables that load all
+     * workers equally have the same workers for each bucket, so that their joins are local.
      */
     public static List<List<String>> assignBuckets(String tableName, int bucketCount, int replicaCount, CopySets ring) {
-        List<String> workerIds = ring.listWorkersFromOffset(tableName);
+        boolean isEven = bucketCount % Math.max(1, ring.getWorkerIds().size()) == 0;
+        List<String> workerIds = ring.listWorkersFromOffset(isEven ? "" : tableName);
         int stride = Math.max(1, workerIds.size() / Math.max(1, bucketCount));
         return IntStream.range(0, bucketCount)
                 .mapToObj(bucket -> ring.selectWorkers(
