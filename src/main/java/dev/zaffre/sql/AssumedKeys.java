@@ -35,9 +35,12 @@ final class AssumedKeys {
         boolean isAssumed = table.rowCount() <= maxRowCount
                 && !ScanScopes.isScope(table.version())
                 && table.columns().stream()
-                        .anyMatch(column -> columnNames.contains(column.name())
-                                && column.distinctCount() > MIN_DISTINCT_FRACTION * table.rowCount());
+                        .anyMatch(column -> columnNames.contains(column.name()) && seemsUnique(table, column));
         return isAssumed && keys.add(new Key(table, columnNames));
+    }
+
+    static boolean seemsUnique(TableSchema table, TableSchema.TableColumn column) {
+        return column.distinctCount() > MIN_DISTINCT_FRACTION * table.rowCount();
     }
 
     boolean isEmpty() {

@@ -26,6 +26,7 @@ import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.PlanningVersion;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.SharedOperands;
+import dev.zaffre.sql.optimizer.JoinPolicy;
 import dev.zaffre.sql.optimizer.Optimizer;
 import dev.zaffre.sql.optimizer.PlanningContext;
 import dev.zaffre.sql.parser.Parser;
@@ -46,7 +47,8 @@ public final class QueryPlanner {
 
     private final Catalog catalog;
     private final Fragmenter.Options fragmenterOptions;
-    private final int sharedImageRowLimit;
+    private final JoinPolicy.Limits joinLimits;
+    private final JoinHistory joinHistory;
     private final PlanCache cache;
     private final boolean inlinesWithQueries;
     private final long maxAssumedKeyRowCount;
@@ -61,11 +63,13 @@ public final class QueryPlanner {
                 catalog,
                 new Fragmenter.Options(
                         configuration.get(SqlSettings.SORT_STRATEGY),
+                        configuration.get(SqlSettings.FORCE_RUNTIME_FILTERS)),
+                new JoinPolicy.Limits(
+                        configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
                         configuration.get(SqlSettings.PARTITIONED_JOIN_ROWS),
                         maxImageSize,
-                        configuration.get(SqlSettings.FORCE_RUNTIME_FILTERS),
                         /* avoidsBroadcasts= */ false),
-                configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
+                new JoinHistory(),
                 configuration.get(SqlSettings.CACHE_SIZE),
                 /* inlinesWithQueries= */ false,
                 Math.min(
@@ -76,14 +80,16 @@ public final class QueryPlanner {
     private QueryPlanner(
             Catalog catalog,
             Fragmenter.Options fragmenterOptions,
-            int sharedImageRowLimit,
+            JoinPolicy.Limits joinLimits,
+            JoinHistory joinHistory,
             int cacheSize,
             boolean inlinesWithQueries,
             long maxAssumedKeyRowCount) {
         this.maxAssumedKeyRowCount = maxAssumedKeyRowCount;
         this.catalog = catalog;
         this.fragmenterOptions = fragmenterOptions;
-        this.sharedImageRowLimit = sharedImageRowLimit;
+        this.joinLimits = joinLimits;
+        this.joinHistory = joinHistory;
         this.cache = new PlanCache(cacheSize);
         this.inlinesWithQueries = inlinesWithQueries;
     }
@@ -152,12 +158,12 @@ public final class QueryPlanner {
     /** Returns a planner for after a build side has proved too large to broadcast. */
     public QueryPlanner avoidBroadcasts() {
         return new QueryPlanner(
-                catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries, -1);
+                catalog, fragmenterOptions, joinLimits.avoidBroadcasts(), joinHistory, 0, inlinesWithQueries, -1);
     }
 
     /** Returns a planner that stores the result of no WITH query, for after computing such a result has failed. */
     public QueryPlanner inlineWithQueries() {
-        return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, true, -1);
+        return new QueryPlanner(catalog, fragmenterOptions, joinLimits, joinHistory, 0, true, -1);
     }
 
     public boolean inlinesWithQueries() {
@@ -166,7 +172,7 @@ public final class QueryPlanner {
 
     /** Returns a planner that relies only on verified unique keys, for after an assumed one has proved to have duplicates. */
     public QueryPlanner assumeNoKeys() {
-        return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, inlinesWithQueries, -1);
+        return new QueryPlanner(catalog, fragmenterOptions, joinLimits, joinHistory, 0, inlinesWithQueries, -1);
     }
 
     public StatementDescription describe(String sql) {
@@ -187,7 +193,8 @@ public final class QueryPlanner {
     private Planning planStatement(SqlStatement statement, boolean isDescribed) {
         Statement syntax = parseStatement(statement, isDescribed);
         AssumedKeys assumedKeys = new AssumedKeys(maxAssumedKeyRowCount);
-        RecordingCatalog recorded = new RecordingCatalog(catalog, assumedKeys);
+        boolean isExecuted = !isDescribed && !(syntax instanceof Statement.Explain explain && !explain.isAnalyze());
+        RecordingCatalog recorded = new RecordingCatalog(catalog, assumedKeys, joinHistory, isExecuted);
         return switch (syntax) {
             case Query query -> {
                 Planning planning =
@@ -195,6 +202,7 @@ public final class QueryPlanner {
                 BoundQuery bound = requireNonNull(planning.bound());
                 if (!bound.query().isVolatile()
                         && assumedKeys.isEmpty()
+                        && !recorded.hasFirstJoinInput()
                         && (!isDescribed
                                 || (statement.syntax() == null
                                         && bound.parameters().isEmpty()))) {
@@ -282,8 +290,7 @@ public final class QueryPlanner {
     }
 
     private BindInputs createInputs(SqlStatement statement, RecordingCatalog recorded, ParameterValues.Use use) {
-        PlanningContext planning = PlanningContext.create(
-                recorded, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts(), statement.getDisabledRules());
+        PlanningContext planning = PlanningContext.create(recorded, joinLimits, statement.getDisabledRules());
         return new BindInputs(
                 recorded,
                 new PostgresCatalog(recorded, statement.session()),

@@ -8,12 +8,14 @@ import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.plan.access.Catalog;
+import dev.zaffre.sql.optimizer.JoinPolicy;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog of one planning run. It keeps the first answer to each question that shapes a plan. */
@@ -26,6 +28,9 @@ final class RecordingCatalog implements Catalog {
 
     private final Catalog catalog;
     private final AssumedKeys assumedKeys;
+    private final @Nullable JoinHistory joinHistory;
+    private final boolean isExecuted;
+    private final Map<String, Boolean> recurrencesByTable = new HashMap<>();
     private final Map<String, List<TableSchema>> tablesByName = new HashMap<>();
     private final Map<UniqueKeyRequest, UniqueKeyResult> answers = new HashMap<>();
     private final Map<String, Optional<MaterializedView>> viewsByName = new HashMap<>();
@@ -37,10 +42,13 @@ final class RecordingCatalog implements Catalog {
     private OptionalInt workerCount = OptionalInt.empty();
 
     RecordingCatalog(Catalog catalog) {
-        this(catalog, new AssumedKeys(-1));
+        this(catalog, new AssumedKeys(-1), null, /* isExecuted= */ false);
     }
 
-    RecordingCatalog(Catalog catalog, AssumedKeys assumedKeys) {
+    /** Without a {@code joinHistory} every join counts as recurring. Only a statement that {@code isExecuted} adds to it. */
+    RecordingCatalog(Catalog catalog, AssumedKeys assumedKeys, @Nullable JoinHistory joinHistory, boolean isExecuted) {
+        this.joinHistory = joinHistory;
+        this.isExecuted = isExecuted;
         this.catalog = catalog;
         this.assumedKeys = assumedKeys;
         authorizer = catalog.getAuthorizer();
@@ -114,9 +122,34 @@ final class RecordingCatalog implements Catalog {
                         _ -> new UniqueKeyResult(
                                 table,
                                 catalog.isUnverifiedKey(table, columnNames)
-                                        ? assumedKeys.tryAssume(table, columnNames)
+                                        ? (table.rowCount() < JoinPolicy.MIN_LARGE_ROW_COUNT
+                                                        || isRecurringJoinInput(table))
+                                                && assumedKeys.tryAssume(table, columnNames)
                                         : catalog.isUniqueKey(table, columnNames)))
                 .isUnique();
+    }
+
+    /** A join recurs if a recent statement has read the same tables, or if an image by a key of {@code table} exists. */
+    @Override
+    public boolean isRecurringJoinInput(TableSchema table) {
+        JoinHistory history = joinHistory;
+        return history == null
+                || recurrencesByTable.computeIfAbsent(table.name(), name -> {
+                    JoinHistory.Use use = new JoinHistory.Use(name, Set.copyOf(tablesByName.keySet()));
+                    boolean isRepeated = history.contains(use);
+                    if (isExecuted && !isRepeated) {
+                        history.add(use);
+                    }
+                    return isRepeated
+                            || table.columns().stream()
+                                    .anyMatch(column -> AssumedKeys.seemsUnique(table, column)
+                                            && !catalog.isUnverifiedKey(table, List.of(column.name())));
+                });
+    }
+
+    /** Returns whether a repetition of the statement may get another plan, because a join of it would then recur. */
+    boolean hasFirstJoinInput() {
+        return recurrencesByTable.containsValue(false);
     }
 
     @Override

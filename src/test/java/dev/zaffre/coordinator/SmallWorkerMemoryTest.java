@@ -102,7 +102,10 @@ class SmallWorkerMemoryTest {
                 ZaffreClient largerClient = largerCluster.createClient()) {
             assertThat(QueryRows.fetchAll(largerClient, "EXPLAIN " + sql))
                     .noneMatch(line -> line.contains("PartitionedJoin"));
-            try (Query query = largerClient.submit(QueryRequest.of(sql))) {
+            // The order by cost would need only one of the images at a time.
+            QueryRequest request =
+                    QueryRequest.of(sql).withSettings(Map.of("disabled_optimizer_rules", "cost_based_join_order"));
+            try (Query query = largerClient.submit(request)) {
                 List<String> rows = new ArrayList<>();
                 QueryRows.appendRemainingPages(query, rows);
                 assertThat(rows).containsExactly("[26998]");

@@ -503,9 +503,10 @@ class PlanShapeTest {
     void everyJoinHasAKey(String source) {
         assertThat(plan("SELECT count(*) FROM " + source).fragments().stream()
                         .flatMap(fragment -> fragment.listSteps().stream()))
-                .filteredOn(PlanNode.BroadcastJoin.class::isInstance)
+                .filteredOn(step -> step instanceof PlanNode.BroadcastJoin || step instanceof PlanNode.PartitionedJoin)
                 .isNotEmpty()
-                .noneMatch(join -> ((PlanNode.BroadcastJoin) join).probeKeys().isEmpty());
+                .noneMatch(step -> step instanceof PlanNode.BroadcastJoin join
+                        && join.probeKeys().isEmpty());
     }
 
     @Test

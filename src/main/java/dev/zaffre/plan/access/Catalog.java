@@ -61,6 +61,11 @@ public interface Catalog {
         return false;
     }
 
+    /** Returns whether queries keep joining {@code table}, so that a shared image of it pays. It affects only the cost of a plan. */
+    default boolean isRecurringJoinInput(TableSchema table) {
+        return true;
+    }
+
     /** Returns the number of workers that may run the query. It affects only the cost of a plan. */
     default int getWorkerCount() {
         return Integer.MAX_VALUE;

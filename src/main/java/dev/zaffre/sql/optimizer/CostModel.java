@@ -5,6 +5,12 @@ package dev.zaffre.sql.optimizer;
  * journal/physical-planner.md.
  */
 public final class CostModel {
+    /** Indexing a build row and sending it to the other workers takes as long as exchanging this many rows. */
+    public static final double BROADCAST_COST_RATIO = 2;
+
+    /** With more workers, the partition of the busiest key sets the time of a partitioned join. */
+    public static final int MAX_USEFUL_WORKER_COUNT = 32;
+
     /** Partitioning, encoding, sending and decoding a narrow row. */
     private static final double EXCHANGE_ROW_COST = 60;
 
@@ -33,6 +39,12 @@ public final class CostModel {
 
     /** Finding a row's match in an image, and reading its columns. */
     private static final double JOINED_ROW_COST = 8;
+
+    /** The same for a small shared image, which the scan probes with its packed keys. */
+    private static final double CACHED_PROBE_COST = 2;
+
+    /** Copying the columns of a row into a batch. */
+    private static final double OUTPUT_ROW_COST = 4;
 
     /** Sending a key of a private image to one worker, which stores and verifies it. */
     private static final double IMAGE_KEY_COST = 60;
@@ -69,7 +81,40 @@ public final class CostModel {
         }
     }
 
+    /**
+     * The costs of distributing the inputs of a join.
+     *
+     * @param setupRowCount the rows whose exchange takes as long as starting another stage or image
+     */
+    record JoinCosts(int workerCount, double setupRowCount) {
+        /** All workers wait while one indexes the build rows. */
+        double estimateBroadcastCost(double probeRowCount, double buildRowCount) {
+            double waitingWorkerCount = Math.clamp(workerCount, 1, MAX_USEFUL_WORKER_COUNT);
+            return EXCHANGE_ROW_COST * (setupRowCount + BROADCAST_COST_RATIO * waitingWorkerCount * buildRowCount)
+                    + probeRowCount * JOINED_ROW_COST;
+        }
+
+        double estimatePartitionedCost(double probeRowCount, double buildRowCount) {
+            return EXCHANGE_ROW_COST * (setupRowCount + probeRowCount + buildRowCount)
+                    + buildRowCount * UNCACHED_GROUP_ROW_COST
+                    + probeRowCount * JOINED_ROW_COST;
+        }
+    }
+
     private CostModel() {}
+
+    /** Returns the cost of filtering {@code scannedRowCount} rows, and of decoding the {@code selectedRowCount} that pass. */
+    static double estimateScanCost(double scannedRowCount, double selectedRowCount) {
+        return scannedRowCount * FILTERED_ROW_COST + estimateOutputCost(selectedRowCount);
+    }
+
+    static double estimateSharedProbeCost(double probeRowCount, double imageRowCount) {
+        return probeRowCount * (imageRowCount <= MAX_L3_GROUP_COUNT ? CACHED_PROBE_COST : JOINED_ROW_COST);
+    }
+
+    static double estimateOutputCost(double rowCount) {
+        return rowCount * OUTPUT_ROW_COST;
+    }
 
     /** Returns the cost of the partial aggregation of {@code rows}, the exchange, and the merge. */
     static double estimateAggregationCost(KeyedRows rows) {

@@ -1,15 +1,13 @@
 package dev.zaffre.sql.optimizer;
 
-import static dev.zaffre.sql.logical.Scalars.isCall;
-
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
@@ -18,7 +16,6 @@ import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
@@ -38,15 +35,9 @@ import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,41 +45,41 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates row counts from the statistics of tables, assuming uniform and independent columns. */
+/** Estimates the rows of relations from the statistics of tables; journal/estimates-and-join-order.md. */
 public final class Estimator {
+    /** No estimate exceeds it, so that products stay finite. */
+    static final double MAX_ROW_COUNT = 1e18;
+
     private static final double ELEMENTS_PER_ARRAY = 10;
     private static final double ROWS_PER_ANCHOR_ROW = 100;
-    /** It cannot be a build side, and the join order avoids large ones. */
-    private static final double RECURSIVE_REFERENCE_ROW_COUNT = 1e15;
+    private static final double RECURSIVE_REFERENCE_ROW_COUNT = 1_000_000;
 
-    private static final double UNKNOWN_EQUALITY_SELECTIVITY = 0.05;
-    private static final double UNKNOWN_SELECTIVITY = 0.33;
-    private static final double UNKNOWN_DISTINCT_COUNT = 1e12;
-    private static final int UNKNOWN_STRING_SIZE = 32;
+    /** An anti join is written because some rows lack a match, which containment would deny. */
+    private static final double MIN_UNMATCHED_FRACTION = 0.5;
+
+    private static final int DEFAULT_STRING_SIZE = 32;
 
     /** A table is clustered by a column if one value of it is in less than this fraction of the splits. */
     private static final double CLUSTERED_FRACTION = 0.25;
-
-    private static final Map<String, Integer> DAYS_PER_UNIT =
-            Map.of("day", 1, "week", 7, "month", 30, "quarter", 91, "year", 365);
 
     private final Catalog catalog;
     private final ColumnRegistry columns;
     private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
     private final IdentityHashMap<Scan, PlanNode.Scan> scanSteps = new IdentityHashMap<>();
     private final IdentityHashMap<Scan, ScanProperties> scanProperties = new IdentityHashMap<>();
-    private final Map<ColumnReference, Double> distinctCounts = new HashMap<>();
+    private final DerivedEstimates values;
 
     public Estimator(Catalog catalog, ColumnRegistry columns) {
         this.catalog = catalog;
         this.columns = columns;
+        this.values = new DerivedEstimates(this, columns);
     }
 
     public double estimateRowCount(Relation relation) {
         Cancellation.throwIfCancelled();
         Double rowCount = rowCounts.get(relation);
         if (rowCount == null) {
-            rowCount = Math.min(computeRowCount(relation), 1e18);
+            rowCount = Math.min(computeRowCount(relation), MAX_ROW_COUNT);
             rowCounts.put(relation, rowCount);
         }
         return rowCount;
@@ -192,7 +183,7 @@ public final class Estimator {
     }
 
     /** The catalog caches the pruned splits by the identity of the step. */
-    private PlanNode.Scan getScanStep(Scan scan) {
+    PlanNode.Scan getScanStep(Scan scan) {
         return scanSteps.computeIfAbsent(scan, _ -> scan.toPlanNode(List.of()));
     }
 
@@ -205,18 +196,19 @@ public final class Estimator {
             return estimateSize(source);
         }
         ColumnRegistry.Origin origin = columns.findOrigin(column);
-        return origin == null ? UNKNOWN_STRING_SIZE : origin.column().averageSize() + Integer.BYTES;
+        return origin == null ? DEFAULT_STRING_SIZE : origin.column().averageSize() + Integer.BYTES;
     }
 
     private double computeRowCount(Relation relation) {
         return switch (relation) {
             case Scan scan -> estimateScan(scan);
-            case Values values -> values.rows().size();
+            case Values constants -> constants.rows().size();
             case Relation.Generated generated -> generated.estimateRowCount();
             case Snapshot snapshot -> estimateRowCount(snapshot.rows());
             case Relation.Recursion recursion -> ROWS_PER_ANCHOR_ROW * estimateRowCount(recursion.anchor());
             case Relation.RecursiveReference _ -> RECURSIVE_REFERENCE_ROW_COUNT;
-            case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
+            case Filter filter ->
+                estimateRowCount(filter.input()) * values.estimateFilter(filter).getSelectivity();
             case Relation.RuntimeFilter filter -> estimateRowCount(filter.input());
             case Barrier barrier -> estimateRowCount(barrier.input());
             case Extend extend -> estimateRowCount(extend.input());
@@ -230,8 +222,7 @@ public final class Estimator {
             case Union union ->
                 union.inputs().stream().mapToDouble(this::estimateRowCount).sum();
             case Join join -> {
-                double rowCount =
-                        estimateRowCount(join.left()) * estimateFanOut(join.kind(), join.right(), join.conditions());
+                double rowCount = estimateRowCount(join.left()) * estimateFanOut(join);
                 if (join.kind() == JoinKind.RIGHT_SEMI) {
                     yield Math.min(rowCount, estimateRowCount(join.right()));
                 }
@@ -251,38 +242,78 @@ public final class Estimator {
     }
 
     private double estimateScan(Scan scan) {
-        double rowCount = Math.max(1, (double) scan.table().rowCount() * estimateSelectivity(scan.filters()));
-        return scan.filters().isEmpty() || scan.table().lookupKey() != null
-                ? rowCount
-                : Math.min(rowCount, (double) Math.max(1, catalog.countCandidateRows(getScanStep(scan))));
+        double rowCount =
+                (double) scan.table().rowCount() * values.estimateFilter(scan).getSelectivity();
+        return Math.max(1, Math.min(rowCount, countScannedRows(scan)));
     }
 
-    /** Returns the rows that a join emits for each left row. */
+    /** Returns the rows in the splits that the filters of {@code scan} do not exclude. */
+    double countScannedRows(Scan scan) {
+        long rowCount = scan.table().rowCount();
+        return (double)
+                (scan.filters().isEmpty() || scan.table().lookupKey() != null
+                        ? rowCount
+                        : Math.min(rowCount, catalog.countCandidateRows(getScanStep(scan))));
+    }
+
+    /** Returns the rows that a join emits for each left row, if the left columns have the values of their whole tables. */
     double estimateFanOut(JoinKind kind, Relation right, List<Expression> conditions) {
-        BitSet rightIds = Relations.findOutputs(right);
+        return estimateFanOut(kind, null, right, conditions);
+    }
+
+    /** Returns the rows that {@code join} emits for each left row. */
+    double estimateFanOut(Join join) {
+        return isImpliedByLeft(join) ? 1 : estimateFanOut(join.kind(), join.left(), join.right(), join.conditions());
+    }
+
+    /** Returns whether {@code join} only compares its left rows with aggregates of their own columns, as {@link ClusteredScans} does. */
+    private boolean isImpliedByLeft(Join join) {
+        return join.kind() == JoinKind.SEMI
+                && join.right() instanceof Aggregate bounds
+                && bounds.keys().isEmpty()
+                && Relations.findIds(Relations.listArguments(bounds)).intersects(values.findOutputs(join.left()));
+    }
+
+    private double estimateFanOut(JoinKind kind, @Nullable Relation left, Relation right, List<Expression> conditions) {
+        if (kind == JoinKind.MARK || kind == JoinKind.NULL_AWARE_MARK || kind == JoinKind.RIGHT_ANTI) {
+            return kind == JoinKind.RIGHT_ANTI ? 0 : 1;
+        }
+        BitSet rightIds = values.findOutputs(right);
         List<Expression> residual = new ArrayList<>();
-        double keyCount = 1;
-        double rightLimit = countLargestTable(right);
+        List<JoinKey> keys = new ArrayList<>();
         for (Expression condition : conditions) {
             JoinKey key = JoinKey.match(condition, rightIds);
             if (key == null) {
                 residual.add(condition);
             } else {
-                keyCount *= estimateDistinctCount(key.right());
+                keys.add(key);
             }
         }
+        ColumnEstimate.Provider leftColumns = left == null ? values::findUnfiltered : values.getColumns(left);
+        ColumnEstimate.Provider rightColumns = values.getColumns(right);
         double rightCount = estimateRowCount(right);
-        double matchCount = rightCount
-                / Math.min(keyCount, Math.max(1, Math.max(rightLimit, rightCount)))
-                * estimateSelectivity(residual);
-        return switch (kind) {
-            case INNER, RIGHT, RIGHT_SEMI -> matchCount;
-            case LEFT, FULL -> Math.max(1, matchCount);
-            case RIGHT_ANTI -> 0;
-            case SEMI -> Math.min(1, matchCount);
-            case ANTI -> Math.max(0.5, 1 - matchCount);
-            case MARK, NULL_AWARE_MARK -> 1;
-        };
+        double leftCount = left == null ? rightCount : estimateRowCount(left);
+        double largestTableRowCount = Math.max(countLargestTable(right), left == null ? 0 : countLargestTable(left));
+        double keySelectivity = JoinSelectivity.estimateSelectivity(
+                keys,
+                new ValueEstimates(leftColumns),
+                new ValueEstimates(rightColumns),
+                Math.min(leftCount, rightCount),
+                Math.max(largestTableRowCount, Math.max(leftCount, rightCount)));
+        ColumnEstimate.Provider bothColumns =
+                column -> (rightIds.get(column.index()) ? rightColumns : leftColumns).findEstimate(column);
+        double matchCount = rightCount * keySelectivity * new FilterEstimate(residual, bothColumns).getSelectivity();
+        if (kind != JoinKind.SEMI && kind != JoinKind.ANTI) {
+            return kind == JoinKind.LEFT || kind == JoinKind.FULL ? Math.max(1, matchCount) : matchCount;
+        }
+        double keyCount = values.estimateGroupCount(right, Lists.transform(keys, JoinKey::right));
+        double matchedFraction = Math.min(1, Math.min(matchCount, keyCount * keySelectivity));
+        return kind == JoinKind.SEMI ? matchedFraction : Math.max(MIN_UNMATCHED_FRACTION, 1 - matchedFraction);
+    }
+
+    /** Returns the fraction of rows that pass {@code conjuncts}, if their columns have the values of their whole tables. */
+    double estimateSelectivity(List<Expression> conjuncts) {
+        return new FilterEstimate(conjuncts, values::findUnfiltered).getSelectivity();
     }
 
     /** Returns the row count of the largest stored or lookup table that {@code relation} reads. */
@@ -297,9 +328,7 @@ public final class Estimator {
 
     /** Returns the number of distinct {@code keys} in {@code input}. */
     double estimateGroupCount(Relation input, Collection<ColumnReference> keys) {
-        double combinationCount =
-                keys.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> Math.min(a * b, 1e18));
-        return Math.max(1, combinationCount * -Math.expm1(-estimateRowCount(input) / combinationCount));
+        return values.estimateGroupCount(input, keys);
     }
 
     CostModel.KeyedRows describeRows(Relation input, List<ColumnReference> keys) {
@@ -310,150 +339,9 @@ public final class Estimator {
                 hasBuckets(input, keys));
     }
 
-    /** Returns the number of distinct values before any filter. */
+    /** Returns the number of distinct values before any filter; as an upper bound, more than any row count if that is unknown. */
     public double estimateDistinctCount(Expression value) {
-        if (value.type().equals(Type.BOOLEAN)) {
-            return 2;
-        }
-        if (!(value instanceof ColumnReference column)) {
-            return value instanceof Call call ? estimateDistinctResults(call) : 1;
-        }
-        ColumnRegistry.Origin origin = columns.findOrigin(column);
-        if (origin == null) {
-            Expression definition = columns.findDefinition(column);
-            if (!distinctCounts.containsKey(column)) {
-                distinctCounts.put(
-                        column, definition == null ? UNKNOWN_DISTINCT_COUNT : estimateDistinctCount(definition));
-            }
-            return distinctCounts.get(column);
-        }
-        long distinctCount = origin.column().distinctCount();
-        return (double)
-                Math.max(1, distinctCount > 0 ? distinctCount : origin.table().rowCount());
-    }
-
-    private double estimateDistinctResults(Call call) {
-        List<Expression> arguments = call.arguments();
-        double[] counts =
-                arguments.stream().mapToDouble(this::estimateDistinctCount).toArray();
-        double product = Arrays.stream(counts).reduce(1, (a, b) -> a * b);
-        double bound = switch (call.function()) {
-            case CASE ->
-                IntStream.range(0, arguments.size())
-                        .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
-                        .mapToDouble(index -> counts[index])
-                        .sum();
-            case COALESCE -> Arrays.stream(counts).sum();
-            case MODULO ->
-                arguments.getLast() instanceof Literal divisor && call.type().isInteger()
-                        ? Math.abs(toNumber(divisor))
-                        : product;
-            case EXTRACT ->
-                switch (String.valueOf(((Literal) arguments.getFirst()).text())) {
-                    case "epoch", "millisecond", "microsecond" -> product;
-                    case "doy" -> 366;
-                    default -> 60;
-                };
-            case DATE_TRUNC ->
-                countDays(arguments.getLast()) / DAYS_PER_UNIT.getOrDefault(((Literal) arguments.getFirst()).text(), 0);
-            case CAST -> call.type().equals(Type.DATE) ? countDays(arguments.getFirst()) : product;
-            default -> product;
-        };
-        return Math.clamp(
-                isCall(call, ScalarFunction.COALESCE) ? bound : Math.min(product, bound), 1, UNKNOWN_DISTINCT_COUNT);
-    }
-
-    private double countDays(Expression time) {
-        if (time instanceof Call call && call.function() == ScalarFunction.TO_LOCAL_TIME) {
-            return countDays(call.arguments().getFirst());
-        }
-        ColumnRegistry.Origin origin = columns.findOrigin(time);
-        double width = origin == null
-                ? Double.NaN
-                : toNumber(origin.column().maximum()) - toNumber(origin.column().minimum());
-        return width >= 0 ? width + 1 : 3_650;
-    }
-
-    private double estimateSelectivity(List<Expression> conjuncts) {
-        double selectivity = 1;
-        // For each column, the fractions of its values that are below the lower and the upper bound.
-        Map<ColumnReference, double[]> ranges = new HashMap<>();
-        for (Expression conjunct : conjuncts) {
-            ColumnReference column = Comparisons.findComparedColumn(conjunct);
-            if (column == null
-                    || !narrowRange(
-                            ranges.computeIfAbsent(column, _ -> new double[] {0, 1}), column, (Call) conjunct)) {
-                selectivity *= estimateSelectivity(conjunct);
-            }
-        }
-        for (double[] range : ranges.values()) {
-            selectivity *= Math.max(0, range[1] - range[0]);
-        }
-        return selectivity;
-    }
-
-    /** Applies {@code comparison} to {@code range}, and returns whether it is a bound that the statistics can place. */
-    private boolean narrowRange(double[] range, ColumnReference column, Call comparison) {
-        ColumnRegistry.Origin origin = columns.findOrigin(column);
-        if (origin == null) {
-            return false;
-        }
-        double step = column.type().isInteger() || column.type().equals(Type.DATE) ? 1 : 0;
-        double minimum = toNumber(origin.column().minimum());
-        double width = toNumber(origin.column().maximum()) - minimum + step;
-        double below = (toNumber((Literal) comparison.arguments().getLast()) - minimum) / width;
-        if (!Double.isFinite(below)) {
-            return false;
-        }
-        switch (comparison.function()) {
-            case LESS_THAN -> range[1] = Math.min(range[1], below);
-            case LESS_THAN_OR_EQUAL -> range[1] = Math.min(range[1], below + step / width);
-            case GREATER_THAN -> range[0] = Math.max(range[0], below + step / width);
-            case GREATER_THAN_OR_EQUAL -> range[0] = Math.max(range[0], below);
-            default -> {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private double estimateSelectivity(Expression predicate) {
-        if (!(predicate instanceof Call call)) {
-            return 0.5;
-        }
-        List<Expression> arguments = call.arguments();
-        return switch (call.function()) {
-            case AND -> estimateSelectivity(arguments);
-            case OR ->
-                Math.min(
-                        1,
-                        arguments.stream()
-                                .mapToDouble(this::estimateSelectivity)
-                                .sum());
-            case NOT -> 1 - 0.9 * estimateSelectivity(arguments.getFirst());
-            case EQUAL, IN, IS_NOT_DISTINCT_FROM ->
-                Math.min(1, (arguments.size() - 1) * estimateEquality(arguments.getFirst()));
-            case NOT_EQUAL, IS_NOT_NULL -> 0.9;
-            case IS_NULL, LIKE -> 0.1;
-            default -> UNKNOWN_SELECTIVITY;
-        };
-    }
-
-    private double estimateEquality(Expression value) {
-        ColumnRegistry.Origin origin = columns.findOrigin(value);
-        return origin == null || origin.column().distinctCount() == 0
-                ? UNKNOWN_EQUALITY_SELECTIVITY
-                : 1.0 / (double) origin.column().distinctCount();
-    }
-
-    /** Returns the position of {@code literal} on a number line, with times in days; NaN if it has none. */
-    private static double toNumber(@Nullable Literal literal) {
-        return switch (literal == null ? null : literal.getValue()) {
-            case Number number -> number.doubleValue();
-            case LocalDate date -> (double) date.toEpochDay();
-            case LocalDateTime time -> (double) time.toEpochSecond(ZoneOffset.UTC) / 86_400;
-            case Instant time -> (double) time.getEpochSecond() / 86_400;
-            case null, default -> Double.NaN;
-        };
+        ColumnEstimate estimate = new ValueEstimates(values::findUnfiltered).findEstimate(value);
+        return estimate == null ? MAX_ROW_COUNT : estimate.distinctCount();
     }
 }

@@ -13,6 +13,16 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Window;
+import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
@@ -22,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Derives redundant filters that reduce an input before it is joined. */
 record ImpliedFilters(PlanningContext context) {
@@ -60,6 +71,64 @@ record ImpliedFilters(PlanningContext context) {
             }
         }
         return implied;
+    }
+
+    /**
+     * Returns what follows from {@code conditions} and from the filters inside {@code input}, such as those of a derived table, for
+     * the other side of its join, which offers {@code otherIds}.
+     */
+    List<Expression> transferFromInput(Relation input, BitSet otherIds, List<Expression> conditions) {
+        BitSet inputIds = Relations.findOutputs(input);
+        if (inputIds.intersects(otherIds)) {
+            return List.of();
+        }
+        List<Expression> joining = conditions.stream()
+                .filter(condition -> Scalars.reads(condition, inputIds) && Scalars.reads(condition, otherIds))
+                .toList();
+        List<Expression> knownFilters =
+                context.columns().list(Relations.intersect(Relations.findIds(joining), inputIds)).stream()
+                        .flatMap(column -> listKnownFilters(input, column))
+                        .toList();
+        return knownFilters.isEmpty()
+                ? List.of()
+                : transferAcrossEqualities(Relations.concatenate(joining, knownFilters)).stream()
+                        .filter(filter -> readsOnly(filter, otherIds))
+                        .toList();
+    }
+
+    /** Returns comparisons of {@code column} with literals that every row of {@code node} passes. Those behind a barrier stay hidden. */
+    private static Stream<Expression> listKnownFilters(Relation node, ColumnReference column) {
+        return switch (node) {
+            case Scan scan -> selectComparisons(scan.filters(), column);
+            case Filter filter ->
+                Stream.concat(selectComparisons(filter.conjuncts(), column), listKnownFilters(filter.input(), column));
+            case Extend extend ->
+                extend.assignments().getOrDefault(column, column) instanceof ColumnReference source
+                                && source.type().equals(column.type())
+                        ? listKnownFilters(extend.input(), source)
+                                .map(filter -> Scalars.substitute(filter, Map.of(source, column)))
+                        : Stream.empty();
+            case Aggregate aggregate
+            when aggregate.keys().contains(column) -> listKnownFilters(aggregate.input(), column);
+            case Sort _, Window _ -> listKnownFilters(Relations.listInputs(node).getFirst(), column);
+            case Join join
+            when join.kind() == JoinKind.INNER ->
+                Stream.concat(
+                        selectComparisons(join.conditions(), column),
+                        listKnownFilters(offersOnRight(join, column) ? join.right() : join.left(), column));
+            case Join join
+            when !join.kind().preservesRight() && !offersOnRight(join, column) -> listKnownFilters(join.left(), column);
+            default -> Stream.empty();
+        };
+    }
+
+    private static boolean offersOnRight(Join join, ColumnReference column) {
+        return join.kind().emitsRightColumns()
+                && Relations.findOutputs(join.right()).get(column.index());
+    }
+
+    private static Stream<Expression> selectComparisons(List<Expression> conjuncts, ColumnReference column) {
+        return conjuncts.stream().filter(conjunct -> column.equals(Comparisons.findComparedColumn(conjunct)));
     }
 
     /** Returns, for each disjunction whose every branch constrains {@code columnIds}, the OR of those constraints. */

@@ -9,12 +9,10 @@ import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.plan.ScanScopes;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
-import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -38,7 +36,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the largest input of each group of joins its probe chain, and applies the others greedily, selective ones first. */
+/**
+ * Orders each group of joins. {@link JoinEnumerator} chooses the tree of the inputs that keys connect. Lookups, cross products and very
+ * large groups form a chain instead: the largest input probes, and the others follow greedily, selective ones first.
+ */
 final class JoinOrderer {
     /** Added to the fan-out of a step, to rank it after the steps of the classes before it. */
     private static final double LOOKUP_PENALTY = 1e3;
@@ -52,13 +53,15 @@ final class JoinOrderer {
     private final PlanningContext context;
     private final ColumnRegistry columns;
     private final Estimator estimator;
+    private final JoinPolicy policy;
     private final ExistenceJoins existenceJoins;
 
     JoinOrderer(PlanningContext context) {
         this.context = context;
         this.columns = context.columns();
         this.estimator = context.estimator();
-        this.existenceJoins = new ExistenceJoins(columns, estimator, context.uniqueKeys(), context.joinPolicy());
+        this.policy = context.joinPolicy();
+        this.existenceJoins = new ExistenceJoins(columns, estimator, context.uniqueKeys(), policy);
     }
 
     Relation order(Relation relation) {
@@ -84,12 +87,12 @@ final class JoinOrderer {
 
     /** Returns whether the right side of an outer join should probe. */
     private boolean shouldSwap(Join join) {
-        double leftSize = measure(join.left());
+        double leftSize = policy.measureInput(join.left());
         // A lookup table on the left must stay movable, so that a later join can supply its keys.
         return leftSize >= 0
                 && Relations.isRepeatable(join.right())
                 && !(join.kind() == JoinKind.LEFT && isDimensionOf(join.right(), join.left(), join.conditions()))
-                && (measure(join.right()) > MIN_SWAP_RATIO * leftSize
+                && (policy.measureInput(join.right()) > MIN_SWAP_RATIO * leftSize
                         || (join.kind() == JoinKind.FULL && !Relations.isRepeatable(join.left())));
     }
 
@@ -176,6 +179,9 @@ final class JoinOrderer {
         List<Relation> leaves = graph.leaves.stream().map(this::order).collect(Collectors.toCollection(ArrayList::new));
         List<Step> steps =
                 graph.steps.stream().map(this::orderRightSide).collect(Collectors.toCollection(ArrayList::new));
+        if (context.isEnabled(OptimizerRule.COST_BASED_JOIN_ORDER)) {
+            combineByCost(leaves, steps, graph);
+        }
         List<Expression> conjuncts = graph.conjuncts;
         Relation chain = leaves.remove(chooseProbeIndex(leaves, graph));
         while (true) {
@@ -194,6 +200,24 @@ final class JoinOrderer {
             }
             chain = apply(chain, next);
         }
+    }
+
+    /** Replaces the {@code leaves}, {@code steps} and conjuncts that keys connect with one leaf, which is their cheapest tree. */
+    private void combineByCost(List<Relation> leaves, List<Step> steps, JoinGraph graph) {
+        JoinInputs inputs = JoinInputs.select(policy, leaves, steps, graph);
+        Relation tree = inputs == null ? null : new JoinEnumerator(context, inputs, this::apply).findCheapestTree();
+        if (inputs == null || tree == null) {
+            return;
+        }
+        for (JoinInputs.Input input : inputs.getInputs()) {
+            if (input.step() == null) {
+                leaves.remove(input.relation());
+            } else {
+                steps.remove(input.step());
+            }
+        }
+        graph.conjuncts.removeAll(inputs.listConjuncts());
+        leaves.addFirst(tree);
     }
 
     /** Avoids a leaf that is joined only to the right side of an outer join, to a looked-up column or to an expression of several tables, because its chain would need a cross join. */
@@ -324,7 +348,7 @@ final class JoinOrderer {
         if (isDimensionOf(other, candidate, conditions) || isDimensionOf(candidate, other, conditions)) {
             return isDimensionOf(other, candidate, conditions);
         }
-        int comparison = Double.compare(measure(candidate), measure(other));
+        int comparison = Double.compare(policy.measureInput(candidate), policy.measureInput(other));
         return comparison == 0
                 ? estimator.estimateRowCount(candidate) > estimator.estimateRowCount(other)
                 : comparison > 0;
@@ -334,37 +358,16 @@ final class JoinOrderer {
     private boolean isDimensionOf(Relation table, Relation result, List<Expression> conditions) {
         if (!(table instanceof Scan scan)
                 || isLookup(scan)
-                || (result instanceof Scan && !readsScope(result))
-                || !context.joinPolicy().isShareable(scan.table())) {
+                || (result instanceof Scan && !JoinPolicy.readsScope(result))
+                || !policy.isShareable(scan.table())) {
             return false;
         }
         BitSet resultIds = Relations.findOutputs(result);
         double rowCount = (double) scan.table().rowCount();
-        return (rowCount < Estimator.countLargestTable(result) || readsScope(result))
+        return rowCount < JoinPolicy.countRepresentedRows(result)
                 && JoinKey.list(conditions, Relations.findOutputs(scan)).stream()
                         .anyMatch(key -> readsOnly(key.left(), resultIds)
                                 && 2 * estimator.estimateDistinctCount(key.right()) >= rowCount);
-    }
-
-    /** The states of a view and its uncovered rows stand for a larger table, and have no shared image. */
-    private static boolean readsScope(Relation relation) {
-        return Relations.containsNode(
-                relation,
-                node -> node instanceof Scan scan
-                        && ScanScopes.isScope(scan.table().version()));
-    }
-
-    /** Returns the rows that an image of {@code relation} would hold. A table's filter does not shrink its shared image; a lookup table gives -1. */
-    private double measure(Relation relation) {
-        return switch (relation) {
-            case Scan scan -> isLookup(scan) ? -1 : (double) scan.table().rowCount();
-            case Barrier barrier -> measure(barrier.input());
-            case Filter filter -> measure(filter.input());
-            case Extend extend -> measure(extend.input());
-            case Join join ->
-                Math.max(measure(join.left()), join.kind().emitsRightColumns() ? measure(join.right()) : -1);
-            default -> estimator.estimateRowCount(relation);
-        };
     }
 
     static boolean isLookup(Relation relation) {

@@ -13,6 +13,7 @@ public enum OptimizerRule {
     VIEW_REWRITE("Answers an aggregation from a materialized view"),
     IMPLIED_FILTERS("Derives filters for one input of a join from those of the other"),
     GROUP_SELECTION("Generates only those rows of a system relation that a query can read"),
+    COST_BASED_JOIN_ORDER("Orders joins as bushy trees by cost, instead of as a chain from the largest table"),
     EXISTENCE_JOIN_GROUPING("Groups the subquery of EXISTS or IN before it is joined"),
     AGGREGATION_BELOW_EXPAND("Aggregates before grouping sets and DISTINCT aggregates copy the rows"),
     EAGER_AGGREGATION("Aggregates before a join or a lookup"),

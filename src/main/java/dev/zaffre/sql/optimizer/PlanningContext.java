@@ -12,16 +12,11 @@ public record PlanningContext(
         UniqueKeys uniqueKeys,
         JoinPolicy joinPolicy,
         Set<OptimizerRule> disabledRules) {
-    public static PlanningContext create(
-            Catalog catalog, long sharedRowLimit, boolean avoidsBroadcasts, Set<OptimizerRule> disabledRules) {
+    public static PlanningContext create(Catalog catalog, JoinPolicy.Limits limits, Set<OptimizerRule> disabledRules) {
         ColumnRegistry columns = new ColumnRegistry();
         Estimator estimator = new Estimator(catalog, columns);
         return new PlanningContext(
-                columns,
-                estimator,
-                new UniqueKeys(catalog),
-                new JoinPolicy(estimator, sharedRowLimit, avoidsBroadcasts),
-                disabledRules);
+                columns, estimator, new UniqueKeys(catalog), new JoinPolicy(catalog, estimator, limits), disabledRules);
     }
 
     public boolean isEnabled(OptimizerRule rule) {

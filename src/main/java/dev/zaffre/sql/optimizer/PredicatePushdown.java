@@ -228,6 +228,9 @@ final class PredicatePushdown {
         BitSet rightIds = Relations.findOutputs(join.right());
         List<Expression> conditions = concatenate(join.conditions(), conjuncts);
         conditions.addAll(impliedFilters.transferAcrossEqualities(conditions));
+        conditions.addAll(concatenate(
+                impliedFilters.transferFromInput(join.left(), rightIds, conditions),
+                impliedFilters.transferFromInput(join.right(), leftIds, conditions)));
         List<Expression> onLeft = Relations.extract(conditions, conjunct -> readsOnly(conjunct, leftIds));
         List<Expression> onRight = Relations.extract(conditions, conjunct -> readsOnly(conjunct, rightIds));
         onLeft.addAll(ImpliedFilters.restrictDisjunctions(conditions, leftIds));
@@ -254,6 +257,11 @@ final class PredicatePushdown {
             impliedFilters.transferAcrossEqualities(concatenate(conditions, onLeft)).stream()
                     .filter(implied -> readsOnly(implied, rightIds))
                     .forEach(onRight::add);
+            onRight.addAll(impliedFilters.transferFromInput(join.left(), rightIds, conditions));
+        }
+        if (join.kind() == JoinKind.SEMI) {
+            onLeft.addAll(
+                    impliedFilters.transferFromInput(Relations.filter(join.right(), onRight), leftIds, conditions));
         }
         return Relations.filter(
                 new Join(join.kind(), push(join.left(), onLeft), push(join.right(), onRight), conditions, join.mark()),

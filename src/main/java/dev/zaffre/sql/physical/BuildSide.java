@@ -125,7 +125,7 @@ record BuildSide(
         Scan table = isBroadcast
                         && join.right() instanceof Scan scan
                         && assignments.isEmpty()
-                        && fragmenter.context.joinPolicy().shouldShareImage(scan, keys.keySet())
+                        && fragmenter.context.joinPolicy().chooseImage(join).isShared()
                         && (scan.filters().isEmpty() || join.kind() != JoinKind.NULL_AWARE_MARK)
                 ? scan
                 : null;

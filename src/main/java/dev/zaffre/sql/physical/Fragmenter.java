@@ -54,21 +54,8 @@ public final class Fragmenter {
     /** The default of {@code exchange.fan_in}. */
     private static final int MAX_GATHERED_WORKER_COUNT = 32;
 
-    /**
-     * The values of the planner's settings.
-     *
-     * @param avoidsBroadcasts whether every join that may have a large build side is partitioned, whatever its estimate
-     */
-    public record Options(
-            SortStrategy sortStrategy,
-            int partitionedJoinRowCount,
-            long maxImageSize,
-            boolean forcesRuntimeFilters,
-            boolean avoidsBroadcasts) {
-        public Options avoidBroadcasts() {
-            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, forcesRuntimeFilters, true);
-        }
-    }
+    /** The values of the settings that only this phase reads. */
+    public record Options(SortStrategy sortStrategy, boolean forcesRuntimeFilters) {}
 
     final PlanningContext context;
     final ColumnRegistry columns;

@@ -1,6 +1,5 @@
 package dev.zaffre.sql.physical;
 
-import com.google.common.collect.Lists;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.sql.logical.JoinKey;
@@ -11,8 +10,10 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.optimizer.CostModel;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.FilterCosts;
+import dev.zaffre.sql.optimizer.JoinPolicy;
 import java.util.List;
 import java.util.Set;
 
@@ -26,21 +27,12 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
     private static final Set<JoinKind> PARTITIONABLE_KINDS = Set.of(
             JoinKind.INNER, JoinKind.LEFT, JoinKind.RIGHT, JoinKind.FULL, JoinKind.SEMI, JoinKind.ANTI, JoinKind.MARK);
 
-    /** One worker indexes the build rows, and sends them to the others. */
-    private static final double BROADCAST_COST_PER_ROW = 2;
-
-    /** With more workers, the partition of the busiest key sets the time. */
-    private static final int MAX_USEFUL_WORKER_COUNT = 32;
-
     private static final double MAX_ROWS_PER_KEY = 1_000;
-
-    /** The index alone of a larger table takes over 1.5 GB on every worker. */
-    private static final long MAX_SHARED_ROW_COUNT = 128_000_000;
 
     /** Partitioning makes a streamed result deferred, so it must save this much more. */
     private static final int STREAMED_ROW_COUNT_FACTOR = 50;
 
-    /** The image of a table may be this many times its estimated size. */
+    /** The size of an image may differ from its estimate by this factor. */
     private static final int MAX_SIZE_ERROR_FACTOR = 4;
 
     private static final int MAX_DOUBLING_COUNT = 3;
@@ -62,27 +54,34 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
                         && fragmenter.estimator.estimateRowCount(join.left()) < MIN_WIDE_IMAGE_PROBE_ROW_COUNT)) {
             return true;
         }
-        Fragmenter.Options options = fragmenter.options;
-        if (join.right() instanceof Scan scan
-                && hasStoredKeys()
-                && fragmenter
-                        .context
-                        .joinPolicy()
-                        .shouldShareImage(scan, Lists.transform(JoinKey.list(join), JoinKey::right))) {
-            double imageSize = estimateImageSize((double) scan.table().rowCount());
-            if (options.avoidsBroadcasts()
-                    ? MAX_SIZE_ERROR_FACTOR * imageSize > options.maxImageSize()
-                    : imageSize > options.maxImageSize() && !BuildSide.hasFewProbeRows(fragmenter, join)) {
-                return true;
-            }
-            return scan.table().rowCount() > MAX_SHARED_ROW_COUNT && isPartitioningFaster();
+        JoinPolicy policy = fragmenter.context.joinPolicy();
+        JoinPolicy.Image image = policy.chooseImage(join);
+        if (image.isShared()) {
+            Scan scan = (Scan) join.right();
+            return isTooLarge(scan, policy)
+                    || (image == JoinPolicy.Image.NEW
+                            && isPartitioningFaster((double) scan.table().rowCount()));
         }
-        if (options.avoidsBroadcasts()) {
+        if (image == JoinPolicy.Image.FACT_TABLE) {
+            return true;
+        }
+        if (policy.avoidsBroadcasts()) {
             return Relations.containsNode(join.right(), this::mayHaveManyRows);
         }
-        boolean isTooLarge =
-                hasReliableEstimate() && estimateImageSize(estimateBuildRowCount()) > options.maxImageSize();
-        return isTooLarge || isPartitioningFaster();
+        double imageSize = estimateImageSize(estimateBuildRowCount(), buildColumns);
+        return imageSize > JoinPolicy.MAX_BROADCAST_BYTES
+                || imageSize / (hasReliableEstimate() ? 1 : MAX_SIZE_ERROR_FACTOR)
+                        > policy.limits().maxImageSize()
+                || isPartitioningFaster(estimateBuildRowCount());
+    }
+
+    private boolean isTooLarge(Scan scan, JoinPolicy policy) {
+        double imageSize = estimateImageSize(
+                (double) scan.table().rowCount(),
+                fragmenter.listColumns(Relations.concatenate(buildColumns, scan.filters())));
+        return policy.avoidsBroadcasts()
+                ? MAX_SIZE_ERROR_FACTOR * imageSize > policy.limits().maxImageSize()
+                : imageSize > policy.getMaxImageSize(scan.table()) && !BuildSide.hasFewProbeRows(fragmenter, join);
     }
 
     /** A broadcast join that preserves its build side evaluates its left side twice, which multiplies in a chain of such joins. */
@@ -104,38 +103,33 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
                 .orElse(0);
     }
 
-    /** A computed key makes the image of a table private. */
-    private boolean hasStoredKeys() {
-        return JoinKey.list(join).stream().allMatch(key -> !key.nullSafe() && key.right() instanceof ColumnReference);
-    }
-
-    private boolean isPartitioningFaster() {
+    private boolean isPartitioningFaster(double buildRowCount) {
         Estimator estimator = fragmenter.estimator;
-        double buildRowCount = estimateBuildRowCount();
-        double minRowCount = (double) fragmenter.options.partitionedJoinRowCount()
+        double minRowCount = (double) fragmenter.context.joinPolicy().limits().partitionedJoinRowCount()
                 * (fragmenter.isStreamed ? STREAMED_ROW_COUNT_FACTOR : 1);
         double keyCount = JoinKey.list(join).stream()
                 .mapToDouble(key -> estimator.estimateDistinctCount(key.right()))
                 .reduce(1, (a, b) -> a * b);
         // Counting on one worker bounds the loss if the build side proves to be tiny.
-        int workerCount =
-                hasReliableEstimate() ? Math.min(estimator.estimateWorkerCount(join), MAX_USEFUL_WORKER_COUNT) : 1;
+        int workerCount = hasReliableEstimate()
+                ? Math.min(estimator.estimateWorkerCount(join), CostModel.MAX_USEFUL_WORKER_COUNT)
+                : 1;
         return buildRowCount >= minRowCount
                 && buildRowCount <= MAX_ROWS_PER_KEY * keyCount
                 && estimator.estimateRowCount(join.left())
                                 * FilterCosts.estimateRetainedFraction(join.left())
                                 / workerCount
-                        <= BROADCAST_COST_PER_ROW * buildRowCount;
+                        <= CostModel.BROADCAST_COST_RATIO * buildRowCount;
     }
 
     private double estimateBuildRowCount() {
         return fragmenter.estimator.estimateRowCount(join.right()) * FilterCosts.estimateRetainedFraction(join.right());
     }
 
-    private double estimateImageSize(double rowCount) {
+    private double estimateImageSize(double rowCount, List<ColumnReference> columns) {
         return rowCount
                 * (ImageSpec.INDEX_BYTES_PER_ROW
-                        + buildColumns.stream()
+                        + columns.stream()
                                 .mapToInt(fragmenter.estimator::estimateSize)
                                 .sum());
     }

@@ -125,11 +125,15 @@ record RuntimeFilterPlanner(Fragmenter fragmenter) {
                 ? nested.plan(rows, fragmenter.listColumns(keys)).select(keys).withOrdered(false)
                 : RowStream.readImage(build.imageId(), build.layout(), rowCount, keys);
         int maxWordCount = Math.clamp(
-                fragmenter.options.maxImageSize() / (2 * Long.BYTES),
+                fragmenter.context.joinPolicy().limits().maxImageSize() / (2 * Long.BYTES),
                 1,
-                fragmenter.options.avoidsBroadcasts() ? MAX_FALLBACK_WORD_COUNT : FilterCosts.MAX_WORD_COUNT);
+                fragmenter.context.joinPolicy().limits().avoidsBroadcasts()
+                        ? MAX_FALLBACK_WORD_COUNT
+                        : FilterCosts.MAX_WORD_COUNT);
         boolean isPartitioned = !input.hasOneTask()
-                && keyCount > (double) MAX_GATHERED_KEY_FACTOR * fragmenter.options.partitionedJoinRowCount();
+                && keyCount
+                        > (double) MAX_GATHERED_KEY_FACTOR
+                                * fragmenter.context.joinPolicy().limits().partitionedJoinRowCount();
         int rangeCount = Math.clamp(
                 (long) Math.ceil(keyCount / KEYS_PER_WORD / RANGE_WORD_COUNT),
                 1,

@@ -26,6 +26,7 @@ import dev.zaffre.sql.function.TypeName;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.optimizer.JoinPolicy;
 import dev.zaffre.sql.optimizer.PlanningContext;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.system.PostgresCatalog;
@@ -79,7 +80,8 @@ final class ZaffreEvaluator {
                 new TableColumn("a", types.getFirst(), 0, 0, null, null),
                 new TableColumn("b", types.getLast(), 0, 0, null, null));
         Catalog catalog = new OperandCatalog(new TableSchema("operands", "v1", columns, 1, null));
-        PlanningContext planning = PlanningContext.create(catalog, 0, /* avoidsBroadcasts= */ false, Set.of());
+        PlanningContext planning = PlanningContext.create(
+                catalog, new JoinPolicy.Limits(0, 0, 0, /* avoidsBroadcasts= */ false), Set.of());
         BindInputs inputs = new BindInputs(
                 catalog,
                 new PostgresCatalog(catalog, session),
