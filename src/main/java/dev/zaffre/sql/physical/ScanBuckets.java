@@ -79,11 +79,12 @@ record ScanBuckets(int chainIndex, List<Integer> keys, ScanProperties properties
         if (chain.node().listSteps().getFirst() instanceof PlanNode.RemoteSource source
                 && fragments.get(source.fragmentIds().getFirst()).output() instanceof Output.Hash hash
                 && hash.buckets() != null
- && hash.buckets().keys()
+                && hash.buckets()
+                        .keys()
                         .equals(keys.stream()
                                 .map(key -> findSourceColumn(chain.node(), key))
                                 .toList())) {
-Output.Buckets buckets = hash.buckets();
+            Output.Buckets buckets = hash.buckets();
             return new Output.Buckets(buckets.fragmentId(), keys, buckets.columnNames(), buckets.bucketCount());
         }
         return null;
