@@ -23,6 +23,12 @@ public final class WriteQueue {
 
     private static final int MAX_COUNT_PER_KEY = 8;
 
+    /** Appends commit in groups, so their throughput grows with their concurrency. */
+    private static final int MAX_APPEND_COUNT_PER_KEY = 32;
+
+    /** Equal for the writes that wait for each other. {@code isAppend} if they can commit together. */
+    public record Key(Object subject, boolean isAppend) {}
+
     /** {@code backlog} has the writes that wait for a permit of {@code queue}. */
     private record Limit(AdmissionQueue queue, Backlog backlog) {
         CompletableFuture<Void> awaitPermit(QueryOwner owner, CompletableFuture<?> end) {
@@ -40,7 +46,7 @@ public final class WriteQueue {
     private final EventClock clock;
     private final Duration maxWait;
     private final Limit allWrites;
-    private final Map<Object, Group> groupsByKey = new MapMaker().weakValues().makeMap();
+    private final Map<Key, Group> groupsByKey = new MapMaker().weakValues().makeMap();
 
     public WriteQueue(Configuration configuration, EventClock clock) {
         this.clock = clock;
@@ -49,7 +55,7 @@ public final class WriteQueue {
     }
 
     /** Throws BUSY if a write of {@code key} would be queued for too long. */
-    public void checkCapacity(QueryOwner owner, Object key) {
+    public void checkCapacity(QueryOwner owner, Key key) {
         Group group = groupsByKey.get(key);
         if ((group != null && group.limit().backlog().refusesQuery(owner))
                 || allWrites.backlog().refusesQuery(owner)) {
@@ -67,11 +73,13 @@ public final class WriteQueue {
      * @param isAwaitingReservation whether the running write waits for another's reservation
      */
     public CompletableFuture<?> admitWrite(
-            QueryOwner owner, Object key, BooleanSupplier isAwaitingReservation, CompletableFuture<?> end) {
+            QueryOwner owner, Key key, BooleanSupplier isAwaitingReservation, CompletableFuture<?> end) {
         Group group = groupsByKey.computeIfAbsent(
                 key,
                 _ -> new Group(
-                        createLimit(MAX_COUNT_PER_KEY), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet()));
+                        createLimit(key.isAppend() ? MAX_APPEND_COUNT_PER_KEY : MAX_COUNT_PER_KEY),
+                        ConcurrentHashMap.newKeySet(),
+                        ConcurrentHashMap.newKeySet()));
         Write write = new Write(new CompletableFuture<>(), isAwaitingReservation);
         group.writes().add(write);
         var _ = end.thenRun(() -> group.writes().remove(write));
@@ -86,7 +94,7 @@ public final class WriteQueue {
     }
 
     /** Returns whether the queued writes of {@code key} are behind one that waits for a reservation. */
-    public boolean isBehindReservation(Object key) {
+    public boolean isBehindReservation(Key key) {
         Group group = groupsByKey.get(key);
         return group != null
                 && group.writes().stream()
@@ -94,7 +102,7 @@ public final class WriteQueue {
     }
 
     /** Records that an outage blocks or has failed a write of {@code key}. The queued ones start, so that they wait for it together, not in turns. */
-    public void recordOutage(Object key) {
+    public void recordOutage(Key key) {
         Group group = groupsByKey.get(key);
         if (group != null && !group.queuedWrites().isEmpty() && !isBehindReservation(key)) {
             group.queuedWrites().forEach(write -> write.turn().complete(true));

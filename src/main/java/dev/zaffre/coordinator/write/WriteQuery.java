@@ -14,6 +14,7 @@ import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.QueryOwners;
+import dev.zaffre.coordinator.admission.WriteQueue;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.coordinator.stage.InternalExecution;
@@ -83,7 +84,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     /** Classifies the query. It never starts, because the plan that runs depends on the table at that time. */
     private final InternalExecution admission;
 
-    private final Object queueKey;
+    private final WriteQueue.Key queueKey;
 
     /** The state at the planning, for {@link #checkCapacity}, which must not wait for the transaction. */
     private final boolean hadReservations;
@@ -368,7 +369,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     /** Long queries do not delay the small writes to their table. */
-    private Object createQueueKey() {
+    private WriteQueue.Key createQueueKey() {
         Set<String> tableNames = new HashSet<>(transaction.listTableNames());
         tableNames.addAll(
                 switch (plan) {
@@ -379,9 +380,13 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
                     case WritePlan.RowChange change -> Set.of(change.tableName());
                     default -> plan.listHeldTables();
                 });
-        return List.of(
-                tableNames.isEmpty() ? plan.getClass() : tableNames,
-                getWorkload().interactive());
+        boolean isInteractive = getWorkload().interactive();
+        return new WriteQueue.Key(
+                List.of(tableNames.isEmpty() ? plan.getClass() : tableNames, isInteractive),
+                isInteractive
+                        && (plan instanceof WritePlan.Insertion
+                                || plan instanceof Upload
+                                || plan instanceof WritePlan.NoChange));
     }
 
     private void releaseResources() {

@@ -1,14 +1,17 @@
 package dev.zaffre.table.catalog;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -110,7 +113,7 @@ public final class CatalogChange implements AutoCloseable {
             update.moveTable(manifest.schema().name(), manifest);
         }
         // A move invalidates no work of a statement, and the caller continues with other changes after a conflict.
-        boolean isCommitted = attemptCommit(update, _ -> {}, () -> false);
+        boolean isCommitted = publishUpdate(update, null, _ -> {}, () -> false);
         awaitConfirmation();
         return isCommitted;
     }
@@ -125,35 +128,93 @@ public final class CatalogChange implements AutoCloseable {
 
     /** {@code attemptTime} includes the derivation of {@code update}. {@code releaseLocks} runs before any slow work or wait. */
     public boolean commitUpdate(CatalogUpdate update, Stopwatch attemptTime, Runnable releaseLocks) throws IOException {
+        if (attemptCommit(update, null, releaseLocks)) {
+            return true;
+        }
+        prepareRetry(update, attemptTime, releaseLocks);
+        return false;
+    }
+
+    /** Like {@link #commitUpdate}, but without the wait after a failure. With a {@code group}, which has this change, it commits all its members. */
+    public boolean attemptCommit(CatalogUpdate update, @Nullable ChangeGroup group, Runnable releaseLocks)
+            throws IOException {
         Consumer<String> beginAggregation = factTableName -> {
             releaseLocks.run();
             reservations.beginAggregation(factTableName);
         };
         BooleanSupplier isBlocked = () -> reservations.isBlocked(update);
-        if (!isBlocked.getAsBoolean() && attemptCommit(update, beginAggregation, isBlocked)) {
-            reservations.releaseAll();
-            return true;
+        boolean isCommitted = !isBlocked.getAsBoolean() && publishUpdate(update, group, beginAggregation, isBlocked);
+        if (isCommitted) {
+            listMembers(group).forEach(member -> member.reservations.releaseAll());
         }
-        reservations.prepareRetry(update, readLatestTables().getState(), attemptTime.elapsed(), releaseLocks);
-        return false;
+        return isCommitted;
     }
 
-    private boolean attemptCommit(CatalogUpdate update, Consumer<String> beginAggregation, BooleanSupplier isBlocked)
+    /** Blocks until it is the turn of this change, after {@link #attemptCommit} has failed. */
+    public void prepareRetry(CatalogUpdate update, Stopwatch attemptTime, Runnable releaseLocks) {
+        reservations.prepareRetry(update, readLatestTables().getState(), attemptTime.elapsed(), releaseLocks);
+    }
+
+    long getId() {
+        return id;
+    }
+
+    CatalogPublisher getPublisher() {
+        return publisher;
+    }
+
+    private boolean publishUpdate(
+            CatalogUpdate update,
+            @Nullable ChangeGroup group,
+            Consumer<String> beginAggregation,
+            BooleanSupplier isBlocked)
             throws IOException {
         for (UpdateExtension extension : updateExtensions) {
             extension.extendUpdate(update, beginAggregation);
         }
         TableSet before = readLatestTables();
-        CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, isBlocked, () -> {
-            update.checkLimits(readLatestTables());
-            precondition.run();
-        });
-        if (commit.isCommitted() && author != null) {
-            CommittedChange.describeUpdate(author, update, before, readLatestTables())
-                    .forEach(publisher.getChangeListener());
-        }
+        List<CatalogChange> members = listMembers(group);
+        CatalogPublisher.LocalCommit commit =
+                publisher.commitUpdate(group == null ? id : group.getOldestChangeId(), update, isBlocked, () -> {
+                    update.checkLimits(readLatestTables());
+                    members.forEach(member -> member.precondition.run());
+                });
         pendingConfirmation = commit.awaitConfirmation();
+        if (commit.isCommitted()) {
+            members.forEach(member -> member.pendingConfirmation = commit.awaitConfirmation());
+            try {
+                describeCommit(update, group, before).forEach(publisher.getChangeListener());
+            } catch (ZaffreException e) {
+                // No caller may take this for a refusal, and repeat the update.
+                throw createInDoubtException(e);
+            }
+        }
         return commit.isCommitted();
+    }
+
+    private List<CatalogChange> listMembers(@Nullable ChangeGroup group) {
+        return group == null ? List.of(this) : Lists.transform(group.getMembers(), ChangeGroup.Member::change);
+    }
+
+    /** The members of a group appear in the history as if they had committed one after the other. */
+    private List<CommittedChange> describeCommit(CatalogUpdate update, @Nullable ChangeGroup group, TableSet before) {
+        if (group == null) {
+            return author == null
+                    ? List.of()
+                    : CommittedChange.describeUpdate(author, update, before, readLatestTables());
+        }
+        List<CommittedChange> changes = new ArrayList<>();
+        long precedingRowCount = 0;
+        for (ChangeGroup.Member member : group.getMembers()) {
+            if (member.change().author != null) {
+                for (CommittedChange whole :
+                        CommittedChange.describeUpdate(member.change().author, update, before, before)) {
+                    changes.add(whole.selectAppend(precedingRowCount, member.rowCount()));
+                }
+            }
+            precedingRowCount += member.rowCount();
+        }
+        return changes;
     }
 
     /** Keeps an abandoned drain or addition of the worker from committing after this change, even if that changes nothing. */

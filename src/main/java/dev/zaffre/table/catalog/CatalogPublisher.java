@@ -1,7 +1,6 @@
 package dev.zaffre.table.catalog;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.common.ErrorCode;
@@ -21,6 +20,8 @@ import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,6 +72,10 @@ public final class CatalogPublisher {
     private final ReplicaLocations replicaLocations;
     private volatile Consumer<CommittedChange> changeListener = _ -> {};
     private final Set<Long> runningChangeIds = ConcurrentHashMap.newKeySet();
+
+    /** The changes of the {@link ChangeGroup}s that are committing. */
+    private final Set<Long> retainedChangeIds = ConcurrentHashMap.newKeySet();
+
     private final Set<TableReservations> reservationHolders = ConcurrentHashMap.newKeySet();
 
     /** Large commits conflict with each other, and several in one batch would make it too long. */
@@ -129,6 +134,26 @@ public final class CatalogPublisher {
     /** Unless the change was committed, {@link #abortAbandonedChanges} then aborts it. */
     void endChange(long changeId) {
         runningChangeIds.remove(changeId);
+    }
+
+    /** Prevents the abort of {@code changeIds} until {@link #releaseChanges}, and returns the oldest. Throws BUSY unless all are running. */
+    long retainChanges(List<Long> changeIds) {
+        retainedChangeIds.addAll(changeIds);
+        CatalogFollower.LoadedVersion loaded = follower.findLoadedVersion();
+        List<OpenChange> changes = Optional.ofNullable(loaded).stream()
+                .flatMap(version -> version.version().openChanges().stream())
+                .filter(change -> changeIds.contains(change.id()) && runningChangeIds.contains(change.id()))
+                .toList();
+        if (changes.size() < changeIds.size()) {
+            releaseChanges(changeIds);
+            throw createAbortedException();
+        }
+        return Collections.min(changes, Comparator.comparingLong(OpenChange::generation))
+                .id();
+    }
+
+    void releaseChanges(List<Long> changeIds) {
+        changeIds.forEach(retainedChangeIds::remove);
     }
 
     /** The future completes once this coordinator knows the reservations {@code ids}. The caller ends them, even if it fails. */
@@ -281,7 +306,7 @@ public final class CatalogPublisher {
                 .flatMap(loaded -> loaded.version().openChanges().stream())
                 .filter(this::isAbandoned)
                 .map(OpenChange::id);
-        return Stream.concat(openIds, Sets.difference(undecidedChangeIds, runningChangeIds).stream())
+        return Stream.concat(openIds, undecidedChangeIds.stream().filter(this::hasEnded))
                 .collect(Collectors.toSet());
     }
 
@@ -321,9 +346,14 @@ public final class CatalogPublisher {
         return change.ownerId().equals(self.nodeId()) && change.ownerIncarnation() == self.incarnation();
     }
 
+    /** In this order of the reads, it is false for every change that {@link #retainChanges} has accepted. */
+    private boolean hasEnded(long changeId) {
+        return !runningChangeIds.contains(changeId) && !retainedChangeIds.contains(changeId);
+    }
+
     private boolean isAbandoned(OpenChange change) {
         return isOwn(change)
-                ? !runningChangeIds.contains(change.id())
+                ? hasEnded(change.id())
                 : !client.isLeaseHolder(change.ownerId(), change.ownerIncarnation());
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.table.catalog;
 import dev.zaffre.plan.RelationName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +49,12 @@ public record CommittedChange(
                 .distinct()
                 .forEach(name -> changes.add(new CommittedChange(author, name, "GRANT", null, null)));
         return changes;
+    }
+
+    /** Returns the part of this append that adds {@code addedRowCount} rows after {@code precedingRowCount} others. */
+    CommittedChange selectAppend(long precedingRowCount, long addedRowCount) {
+        long startRowCount = Objects.requireNonNullElse(previousRowCount, 0L) + precedingRowCount;
+        return new CommittedChange(author, objectName, action, startRowCount, startRowCount + addedRowCount);
     }
 
     private static @Nullable String findAction(@Nullable Record previous, @Nullable Record next) {

@@ -239,15 +239,32 @@ public final class TableReservations {
         Set<Target> replacements = createTargets(keys, TableEffect.REPLACEMENT);
         if (isBlocked) {
             releaseLocks.run();
-            if (!awaitTargets(update.listTableWrites(), getQueueDelay())) {
-                // This is a position in the queue, which delays no append.
-                addReservations(replacements, /* fencesTables= */ false);
-                awaitTargets(update.listTableWrites());
-            }
+            awaitTurn(update.listTableWrites(), replacements);
         }
         if (isStarving) {
             addReservations(
                     Sets.union(replacements, createTargets(keys, TableEffect.APPEND)), /* fencesTables= */ true);
+        }
+    }
+
+    /** Returns whether an append to the table must wait for another change. It is cheaper than an attempt. */
+    public boolean isAppendBlocked(String tableName) {
+        return publisher.isBlocked(changeId, token, createTargets(createKeys(Set.of(tableName)), TableEffect.APPEND));
+    }
+
+    /** Like {@link #prepareRetry}, after {@link #isAppendBlocked}. */
+    public void prepareAppend(String tableName, Runnable releaseLocks) {
+        var _ = recordFailure(Duration.ZERO, /* isBlocked= */ true);
+        releaseLocks.run();
+        Set<String> keys = createKeys(Set.of(tableName));
+        awaitTurn(createTargets(keys, TableEffect.APPEND), createTargets(keys, TableEffect.REPLACEMENT));
+    }
+
+    private void awaitTurn(Set<Target> writes, Set<Target> replacements) {
+        if (!awaitTargets(writes, getQueueDelay())) {
+            // This is a position in the queue, which delays no append.
+            addReservations(replacements, /* fencesTables= */ false);
+            awaitTargets(writes);
         }
     }
 

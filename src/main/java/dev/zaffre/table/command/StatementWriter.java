@@ -115,7 +115,7 @@ public final class StatementWriter {
             try {
                 UpdateExtension viewUpdater = createViewUpdater.apply(context.getJob());
                 transaction.commitOperations(
-                        ticket, (_, _) -> {}, Set.of(), change -> prepareCommit(change, context, viewUpdater));
+                        ticket, Operation.NONE, Set.of(), change -> prepareCommit(change, context, viewUpdater));
             } catch (RuntimeException e) {
                 throw new ZaffreException(
                         ErrorCode.COMMIT_UNKNOWN,
@@ -247,9 +247,11 @@ public final class StatementWriter {
                 }
             }
             PreparedWrite write = prepareWrite(plan, attempt.tables());
-            Operation operation = new BoundOperation(
-                    addTemporarySchema(plan.findNewRelation(), write.operation()),
-                    attempt.tables().getTables().getState());
+            Operation operation = write.operation().equals(Operation.NONE)
+                    ? Operation.NONE
+                    : new BoundOperation(
+                            addTemporarySchema(plan.findNewRelation(), write.operation()),
+                            attempt.tables().getTables().getState());
             if (ticket.commitsStatement()) {
                 transaction.commitOperations(
                         ticket,

@@ -49,6 +49,11 @@ public record BoundOperation(Operation operation, Supplier<CatalogState> getPlan
     }
 
     @Override
+    public long countAppendedRows() {
+        return operation.countAppendedRows();
+    }
+
+    @Override
     public long estimateHeapBytes() {
         return operation.estimateHeapBytes();
     }

@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
@@ -262,6 +263,11 @@ public final class CoordinatorCatalog implements AutoCloseable {
 
     public TemporarySchemas getTemporarySchemas() {
         return temporarySchemas;
+    }
+
+    @VisibleForTesting
+    void abortAbandonedChanges() {
+        publisher.abortAbandonedChanges();
     }
 
     /** See {@link CatalogPublisher#resolveUndecidedChanges}. */

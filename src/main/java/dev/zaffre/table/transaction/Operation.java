@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * before the commit, so it has no side effect.
  */
 public interface Operation {
+    /** That of COMMIT. */
+    Operation NONE = (_, _) -> {};
+
     /** A key of an IN list takes about 77 bytes of heap, and 22 in its encoding. */
     long PLAN_BYTES_PER_ENCODED_BYTE = 4;
 
@@ -27,6 +30,11 @@ public interface Operation {
     /** Returns whether the operation only adds rows to one table. The order of such operations has no effect. */
     default boolean isAppend() {
         return false;
+    }
+
+    /** Returns the number of rows that the operation adds, or 0 unless it {@linkplain #isAppend is an append}. */
+    default long countAppendedRows() {
+        return 0;
     }
 
     /** Returns the heap that the operation retains of its statement's plan, apart from the entries that it writes. */

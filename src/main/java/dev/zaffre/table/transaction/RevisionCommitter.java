@@ -22,9 +22,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,9 @@ public final class RevisionCommitter {
 
     /** The changes of one coordinator wait for each other instead of conflicting. None waits for a reservation with a lock. */
     private final Map<String, Semaphore> locksByTableName =
+            new MapMaker().weakValues().makeMap();
+
+    private final Map<String, AppendQueue> appendsByTableName =
             new MapMaker().weakValues().makeMap();
 
     private final WorkerCalls workerCalls;
@@ -111,31 +114,37 @@ public final class RevisionCommitter {
 
     /** Blocks until an update of {@code tableNames}, and of any other entries, is confirmed. */
     void commitUpdate(CatalogChange change, Set<String> tableNames, UpdateSource source) throws IOException {
-        List<Semaphore> locks = tableNames.stream().sorted().map(this::getLock).toList();
         change.getReservations().cancelDelayedRelease();
-        AtomicBoolean isLocked = new AtomicBoolean();
-        Runnable releaseLock = () -> {
-            if (isLocked.getAndSet(false)) {
-                locks.forEach(Semaphore::release);
-            }
-        };
-        try {
+        try (CommitLocks locks = createLocks(tableNames)) {
             while (true) {
-                if (!isLocked.get()) {
-                    locks.forEach(Semaphore::acquireUninterruptibly);
-                    isLocked.set(true);
-                }
+                locks.acquireLocks();
                 Stopwatch attemptTime = Stopwatch.createStarted();
                 CatalogUpdate update = source.deriveUpdate(change.readLatestTables());
-                if (update != null && change.commitUpdate(update, attemptTime, releaseLock)) {
+                if (update != null && change.commitUpdate(update, attemptTime, locks::releaseLocks)) {
                     break;
                 }
             }
-        } finally {
-            releaseLock.run();
         }
         // Without the lock, so that the changes of one table share the wait for a lost coordinator.
         change.awaitConfirmation();
+    }
+
+    /** See {@link GroupCommit#tryCommit}. Each of {@code appends} only adds rows to the table {@code tableName}. */
+    boolean tryCommitInGroup(
+            CatalogChange change,
+            String tableName,
+            List<Operation> appends,
+            BiFunction<TableSet, List<Operation>, CatalogUpdate> deriveUpdate) {
+        change.getReservations().cancelDelayedRelease();
+        AppendQueue queue = appendsByTableName.computeIfAbsent(tableName, _ -> new AppendQueue());
+        try (CommitLocks locks = createLocks(Set.of(tableName))) {
+            return new GroupCommit(tableName, new AppendQueue.Append(change, appends), queue, locks, deriveUpdate)
+                    .tryCommit();
+        }
+    }
+
+    private CommitLocks createLocks(Set<String> tableNames) {
+        return new CommitLocks(tableNames.stream().sorted().map(this::getLock).toList());
     }
 
     private Semaphore getLock(String tableName) {

@@ -360,12 +360,26 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         }
         prepareChange.accept(open);
         try {
-            committer.commitUpdate(
-                    open,
-                    allNames,
-                    latest -> replayOperations(latest, staged, CatalogDraft::applyOperation)
-                            .applyOperation(last)
-                            .createUpdate());
+            List<Operation> all = Stream.concat(staged.stream(), Stream.of(last))
+                    .filter(operation -> !operation.equals(Operation.NONE))
+                    .toList();
+            boolean isCommitted = allNames.size() == 1
+                    && !all.isEmpty()
+                    && all.stream().allMatch(operation -> operation.countAppendedRows() > 0)
+                    && committer.tryCommitInGroup(
+                            open,
+                            allNames.iterator().next(),
+                            all,
+                            (latest, appends) -> replayOperations(latest, appends, CatalogDraft::applyOperation)
+                                    .createUpdate());
+            if (!isCommitted) {
+                committer.commitUpdate(
+                        open,
+                        allNames,
+                        latest -> replayOperations(latest, staged, CatalogDraft::applyOperation)
+                                .applyOperation(last)
+                                .createUpdate());
+            }
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);
         } finally {

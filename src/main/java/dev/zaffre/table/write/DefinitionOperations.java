@@ -54,7 +54,7 @@ public final class DefinitionOperations {
                         (tables, update) ->
                                 new Definitions(update).renameRelation(tables, renaming.oldKey(), renaming.newKey()));
             case AccessChange access -> AccessUpdater.createOperation(access, newId);
-            case WritePlan.NoChange _ -> (_, _) -> {};
+            case WritePlan.NoChange _ -> Operation.NONE;
             default -> throw new IllegalArgumentException(plan.getClass().getSimpleName() + " stores files");
         };
     }

@@ -93,6 +93,15 @@ public record FileChange(
         return rewrites.isEmpty();
     }
 
+    @Override
+    public long countAppendedRows() {
+        return isAppend()
+                ? appended.stream()
+                        .mapToLong(files -> files.schema().rowCount())
+                        .sum()
+                : 0;
+    }
+
     public long countRemovedRows() {
         return countRemovedRows(rewrites);
     }

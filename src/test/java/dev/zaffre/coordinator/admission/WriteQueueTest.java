@@ -56,8 +56,8 @@ final class WriteQueueTest {
                 .toList();
 
         assertThat(countStarted(writes)).isLessThanOrEqualTo(16);
-        assertThat(queue.isBehindReservation("events")).isTrue();
-        assertThat(queue.isBehindReservation("orders")).isFalse();
+        assertThat(queue.isBehindReservation(createKey("events"))).isTrue();
+        assertThat(queue.isBehindReservation(createKey("orders"))).isFalse();
         assertThat(countStarted(submitWrites(1, "user0", _ -> "orders"))).isEqualTo(1);
     }
 
@@ -65,11 +65,11 @@ final class WriteQueueTest {
     void anOutageStartsTheQueuedWritesOfItsTableUnlessTheyAreBehindAReservation() {
         List<Write> writes = submitWrites(100, "ann", _ -> "events");
         List<Write> otherWrites = submitWrites(100, "ann", _ -> "orders");
-        queue.recordOutage("events");
+        queue.recordOutage(createKey("events"));
         assertThat(countStarted(writes)).isEqualTo(8);
 
         writes.getFirst().end().complete(true);
-        queue.recordOutage("events");
+        queue.recordOutage(createKey("events"));
 
         assertThat(countStarted(writes)).isEqualTo(100);
         assertThat(countStarted(otherWrites)).isEqualTo(8);
@@ -79,17 +79,18 @@ final class WriteQueueTest {
     void aTableWhoseWritesWaitForTooLongRefusesFurtherOnes() {
         QueryOwner owner = Owners.createOwner("ann", 0);
         List<Write> writes = submitWrites(200, "ann", _ -> "events");
-        queue.checkCapacity(owner, "events");
+        queue.checkCapacity(owner, createKey("events"));
 
         for (Write write : writes.subList(0, 45)) {
             clock.advanceTime(Duration.ofSeconds(1));
             write.end().complete(true);
         }
 
-        assertThatThrownBy(() -> queue.checkCapacity(owner, "events")).hasMessageContaining("max_queue_wait");
-        queue.checkCapacity(owner, "orders");
+        assertThatThrownBy(() -> queue.checkCapacity(owner, createKey("events")))
+                .hasMessageContaining("max_queue_wait");
+        queue.checkCapacity(owner, createKey("orders"));
         writes.forEach(write -> write.end().complete(true));
-        queue.checkCapacity(owner, "events");
+        queue.checkCapacity(owner, createKey("events"));
     }
 
     @Test
@@ -97,9 +98,9 @@ final class WriteQueueTest {
         submitWrites(500, "ann", index -> index);
         clock.advanceTime(Duration.ofSeconds(61));
 
-        assertThatThrownBy(() -> queue.checkCapacity(Owners.createOwner("ann", 0), "events"))
+        assertThatThrownBy(() -> queue.checkCapacity(Owners.createOwner("ann", 0), createKey("events")))
                 .hasMessageContaining("max_queue_wait");
-        queue.checkCapacity(Owners.createOwner("bob", 0), "events");
+        queue.checkCapacity(Owners.createOwner("bob", 0), createKey("events"));
     }
 
     @ParameterizedTest
@@ -133,7 +134,7 @@ final class WriteQueueTest {
         for (int step = 0; step < stepCount; step++) {
             long submissionNanos = clock.getNanos();
             for (int index = 0; index < getArrivalCount.applyAsInt(step); index++) {
-                if (catchThrowable(() -> queue.checkCapacity(owner, "events")) != null) {
+                if (catchThrowable(() -> queue.checkCapacity(owner, createKey("events"))) != null) {
                     refusedCount++;
                     continue;
                 }
@@ -149,12 +150,17 @@ final class WriteQueueTest {
         return new Outcome(Duration.ofNanos(maxWaitNanos.get()), refusedCount);
     }
 
-    private List<Write> submitWrites(int count, String user, IntFunction<Object> createKey) {
+    private static WriteQueue.Key createKey(Object subject) {
+        return new WriteQueue.Key(subject, /* isAppend= */ false);
+    }
+
+    private List<Write> submitWrites(int count, String user, IntFunction<Object> getSubject) {
         QueryOwner owner = new QueryOwner(user, ResourceGroup.DEFAULT, 0, 0, 0);
         return IntStream.range(0, count)
                 .mapToObj(index -> {
                     CompletableFuture<Boolean> end = new CompletableFuture<>();
-                    return new Write(queue.admitWrite(owner, createKey.apply(index), () -> index == 0, end), end);
+                    return new Write(
+                            queue.admitWrite(owner, createKey(getSubject.apply(index)), () -> index == 0, end), end);
                 })
                 .toList();
     }
