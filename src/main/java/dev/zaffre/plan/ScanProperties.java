@@ -7,10 +7,11 @@ import java.util.List;
  *
  * @param hashColumns the columns whose hash assigns most of the rows to {@code bucketCount} buckets; empty if there are none
  * @param workerCount the workers that read the splits which the scan's filter does not exclude
+ * @param rowCount the rows of those splits; 0 if it is unknown
  */
-public record ScanProperties(List<String> hashColumns, int bucketCount, int workerCount) {
+public record ScanProperties(List<String> hashColumns, int bucketCount, int workerCount, long rowCount) {
     /** Returns the properties of rows that are spread arbitrarily over {@code workerCount} workers. */
-    public static ScanProperties ofUndistributed(int workerCount) {
-        return new ScanProperties(List.of(), 0, workerCount);
+    public static ScanProperties ofUndistributed(int workerCount, long rowCount) {
+        return new ScanProperties(List.of(), 0, workerCount, rowCount);
     }
 }

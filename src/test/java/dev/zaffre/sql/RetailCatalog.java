@@ -76,6 +76,7 @@ public final class RetailCatalog implements Catalog {
                     new TableColumn("tags", null, 0, 0, null, null)));
 
     boolean knowsUniqueKeys = true;
+    long scannedRowCount;
     int workerCount = 300;
     int clusterVersion = Integer.MAX_VALUE;
     List<String> hashColumns = List.of();
@@ -117,7 +118,7 @@ public final class RetailCatalog implements Catalog {
     @Override
     public ScanProperties describeScan(PlanNode.Scan scan) {
         return scan.tableName().equals("sales")
-                ? new ScanProperties(hashColumns, workerCount, workerCount)
-                : ScanProperties.ofUndistributed(workerCount);
+                ? new ScanProperties(hashColumns, workerCount, workerCount, scannedRowCount)
+                : ScanProperties.ofUndistributed(workerCount, 0);
     }
 }

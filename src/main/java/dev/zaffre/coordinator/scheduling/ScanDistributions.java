@@ -6,6 +6,7 @@ import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
+import dev.zaffre.table.metadata.SplitSelection;
 import dev.zaffre.table.metadata.SplitSelection.PartSplits;
 import dev.zaffre.table.metadata.TableProperties.Distribution;
 import java.util.HashSet;
@@ -27,7 +28,8 @@ public final class ScanDistributions {
         int fileCount = 0;
         long bucketedRowCount = 0;
         long rowCount = 0;
-        for (PartSplits splits : tables.listSplits(scan).getParts()) {
+        SplitSelection selection = tables.listSplits(scan);
+        for (PartSplits splits : selection.getParts()) {
             PartIndex part = splits.part();
             int splitIndex = splits.splitIndexes().nextSetBit(0);
             for (;
@@ -49,7 +51,7 @@ public final class ScanDistributions {
         }
         int readerCount = Math.max(1, Math.min(readerIds.size(), workerCount));
         return hash == null || 2 * bucketedRowCount <= rowCount
-                ? ScanProperties.ofUndistributed(readerCount)
-                : new ScanProperties(hash.columns(), hash.bucketCount(), readerCount);
+                ? ScanProperties.ofUndistributed(readerCount, selection.getEstimatedRowCount())
+                : new ScanProperties(hash.columns(), hash.bucketCount(), readerCount, selection.getEstimatedRowCount());
     }
 }

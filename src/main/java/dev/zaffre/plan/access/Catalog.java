@@ -78,7 +78,7 @@ public interface Catalog {
 
     /** Returns the distribution of the rows that {@code scan} reads from a stored table. */
     default ScanProperties describeScan(PlanNode.Scan scan) {
-        return ScanProperties.ofUndistributed(getWorkerCount());
+        return ScanProperties.ofUndistributed(getWorkerCount(), 0);
     }
 
     /** Returns the view with exactly {@code key} that is not materialized. It is also among the tables. */

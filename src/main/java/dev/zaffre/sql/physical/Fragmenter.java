@@ -317,10 +317,16 @@ public final class Fragmenter {
         merges.replaceAll(
                 (result, aggregation) -> new Aggregation(aggregation.function().getMergeFunction(), result));
         UnaryOperator<PlanNode> combiner = createAggregateStep(partials.layout(), keys, merges, true, 0);
+        double maxGroupCount =
+                keys.stream().mapToDouble(estimator::estimateDistinctCount).reduce(1, (a, b) -> a * b);
         if (exceedsOneTask(aggregate, groupCount)
+                || (maxGroupCount > MAX_GATHERED_GROUP_COUNT
+                        && builder.computeMinEstimate(input, maxGroupCount) > MAX_GATHERED_GROUP_COUNT)
                 || (buckets != null && CostModel.isLocalMergeCheaper(groupCount, ownerCount))) {
             return aggregate(
-                    builder.partition(partials, partitionKeys, combiner, inputRowCount, groupCount), keys, merges);
+                    builder.partition(partials, partitionKeys, combiner, inputRowCount, groupCount, maxGroupCount),
+                    keys,
+                    merges);
         }
         RowStream gathered = builder.gather(partials, combiner, groupCount);
         return aggregate(groupCount > MAX_ROOT_ROW_COUNT ? gathered.moveToWorkers() : gathered, keys, merges);

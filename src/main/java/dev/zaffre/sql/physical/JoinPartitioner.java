@@ -55,7 +55,7 @@ record JoinPartitioner(Fragmenter fragmenter, Join join) {
                 joinStep.apply(new PlanNode.RemoteSource(List.of(), RowStream.listTypes(probe.layout())));
         return fragmenter
                 .builder
-                .partition(rows, keys, null, rowCount, rowCount)
+                .partition(rows, keys, rowCount)
                 .append(
                         node -> new PlanNode.PartitionedJoin(
                                 node, probePositions, buildPositions, step, preservesBuild),

@@ -34,7 +34,14 @@ final class PlanBuilder {
 
     private static final int MAX_FRAGMENT_COUNT = 1_000;
 
+    /** With the default of {@code exchange.rows_per_task}, a task gets at most 100M of the scanned rows. */
+    private static final double MAX_UNDERESTIMATION_FACTOR = 1_000;
+
     private final List<Fragment> fragments = new ArrayList<>();
+
+    /** The origin of each of {@link #fragments}. */
+    private final List<RowStream.Chain> chains = new ArrayList<>();
+
     private final Map<List<ColumnReference>, RowStream> recursionStartsByLayout = new HashMap<>();
     private final List<ImageSpec> images = new ArrayList<>();
     /** Shared with nested plans. */
@@ -158,21 +165,51 @@ final class PlanBuilder {
         return exchange(input, new Output.Gather(createChain(input, combiner)), Placement.ROOT, rowCount);
     }
 
-    /** Sends equal {@code keys} to one task. {@code combiner} shrinks {@code uncombinedRowCount} rows to {@code rowCount}. */
+    /** Sends equal {@code keys} of about {@code rowCount} rows to one task. */
+    RowStream partition(RowStream input, List<ColumnReference> keys, double rowCount) {
+        return partition(input, keys, null, rowCount, rowCount, Double.MAX_VALUE);
+    }
+
+    /** As the other overload. {@code combiner} shrinks {@code uncombinedRowCount} rows to about {@code rowCount}, and at most {@code maxRowCount}. */
     RowStream partition(
             RowStream input,
             List<ColumnReference> keys,
             @Nullable UnaryOperator<PlanNode> combiner,
             double uncombinedRowCount,
-            double rowCount) {
+            double rowCount,
+            double maxRowCount) {
         List<Integer> positions = RowStream.findPositions(keys, input.layout());
         ScanBuckets buckets = ScanBuckets.find(input, positions);
+        double minRowCount = computeMinEstimate(input, maxRowCount);
         Output output = new Output.Hash(
                 positions,
                 createChain(input, combiner),
-                roundUp(uncombinedRowCount),
+                roundUp(Math.max(uncombinedRowCount, minRowCount)),
                 buckets == null ? null : buckets.toOutput(input, fragments));
-        return exchange(input, output, Placement.PARTITIONED, rowCount).withPartitionKeys(keys);
+        return exchange(input, output, Placement.PARTITIONED, Math.max(rowCount, minRowCount))
+                .withPartitionKeys(keys);
+    }
+
+    /**
+     * Returns the fewest rows to plan for if {@code input} has at most {@code maxRowCount}. The tasks for those cost little beside its
+     * scans, and bound the rows of each task however wrong the estimate of a filter is; journal/wide-shuffles.md.
+     */
+    double computeMinEstimate(RowStream input, double maxRowCount) {
+        double scannedRowCount =
+                input.chains().stream().mapToDouble(this::countScannedRows).sum();
+        return Math.min(maxRowCount, scannedRowCount) / MAX_UNDERESTIMATION_FACTOR;
+    }
+
+    private double countScannedRows(RowStream.Chain chain) {
+        if (chain.scanProperties() != null) {
+            return (double) chain.scanProperties().get().rowCount();
+        }
+        return chain.node().listSteps().getFirst() instanceof PlanNode.RemoteSource source
+                ? source.fragmentIds().stream()
+                        .map(chains::get)
+                        .mapToDouble(this::countScannedRows)
+                        .sum()
+                : 0;
     }
 
     /** Returns whether the rows with equal values of {@code key} are on the workers of one hash bucket of a table. */
@@ -201,6 +238,7 @@ final class PlanBuilder {
         if (++counts.fragmentCount > MAX_FRAGMENT_COUNT) {
             throw createSizeError("The query needs more than " + MAX_FRAGMENT_COUNT + " fragments");
         }
+        chains.add(chain);
         fragments.add(new Fragment(
                 fragments.size(), chain.node(), chain.placement(), output, roundUp(chain.inputRowCount()), null));
         return fragments.size() - 1;

@@ -165,8 +165,6 @@ record RuntimeFilterPlanner(Fragmenter fragmenter) {
                 List.of(),
                 concatenate(keys, List.of(range)),
                 Map.of(range, Scalars.cast(Scalars.call(ScalarFunction.FLOOR, Type.DOUBLE, position), Type.BIGINT)));
-        return nested.builder
-                .partition(ranged, List.of(range), null, keyCount, keyCount)
-                .select(keys);
+        return nested.builder.partition(ranged, List.of(range), keyCount).select(keys);
     }
 }

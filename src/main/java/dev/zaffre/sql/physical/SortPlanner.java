@@ -78,7 +78,7 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
         RowStream runs = input.chains().size() == 1
                 ? input
                 : builder.partition(
-                        input, sort.order().stream().map(OrderKey::column).toList(), null, rowCount, rowCount);
+                        input, sort.order().stream().map(OrderKey::column).toList(), rowCount);
         return builder.exchange(runs.append(sortStep, layout), new Output.Merge(order), Placement.ROOT, rowCount);
     }
 

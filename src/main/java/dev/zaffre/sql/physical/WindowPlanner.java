@@ -84,6 +84,6 @@ record WindowPlanner(Fragmenter fragmenter, Window window) {
         double rowCount = fragmenter.estimator.estimateRowCount(window.input());
         return window.partitionKeys().isEmpty()
                 ? fragmenter.builder.gather(input, null, rowCount).moveToWorkers()
-                : fragmenter.builder.partition(input, window.partitionKeys(), null, rowCount, rowCount);
+                : fragmenter.builder.partition(input, window.partitionKeys(), rowCount);
     }
 }
