@@ -22,6 +22,7 @@ import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.scan.DerivedColumn;
 import dev.zaffre.storage.scan.FingerprintMapper;
+import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.storage.scan.ScanKeyFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,15 +82,19 @@ final class JoinedScan {
     }
 
     /**
-     * Returns the conjuncts of the build filter from the first that reads flat strings on. Such strings are not stored for
-     * each fact row, so the {@link JoinIndex} tests them, at most about once for each image row.
+     * Returns the conjuncts of the build filter from the first on that reads flat strings, which are not stored for each fact
+     * row, or that would decode several columns. The {@link JoinIndex} tests them, at most about once for each image row.
      */
     static List<Expression> findImageConjuncts(BroadcastJoin join, ImageDescriptor image) {
         return Expressions.splitConjuncts(join.buildFilter()).stream()
-                .dropWhile(conjunct -> !readsFlatStrings(conjunct, join, image))
+                .dropWhile(conjunct -> !readsFlatStrings(conjunct, join, image) && !decodesSeveralColumns(conjunct))
                 .filter(conjunct ->
                         readsFlatStrings(conjunct, join, image) || !Expressions.comparesColumnWithLiteral(conjunct))
                 .toList();
+    }
+
+    private static boolean decodesSeveralColumns(Expression conjunct) {
+        return Expressions.findColumns(conjunct).cardinality() > 1 && ScanFactory.needsDecodedRows(conjunct);
     }
 
     private static boolean readsFlatStrings(Expression conjunct, BroadcastJoin join, ImageDescriptor image) {

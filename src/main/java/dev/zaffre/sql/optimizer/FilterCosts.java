@@ -2,6 +2,7 @@ package dev.zaffre.sql.optimizer;
 
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.KeySource;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
@@ -36,6 +37,9 @@ public record FilterCosts(PlanningContext context) {
 
     /** Each worker of the filtered scan waits for a further stage. */
     private static final double STAGE_COST_PER_WORKER = 8e6;
+
+    /** Each worker waits while one task stores a row of a probe side, and another joins it. */
+    private static final double SNAPSHOT_COST = 100;
 
     private static final double SHARED_IMAGE_COST = 300_000;
 
@@ -142,6 +146,9 @@ public record FilterCosts(PlanningContext context) {
             return Double.MAX_VALUE;
         }
         return STAGE_COST_PER_WORKER * workerCount
+                + (source.kind() == KeySource.Kind.PROBE_SIDE
+                        ? STAGE_COST_PER_WORKER * workerCount + SNAPSHOT_COST * workerCount * rowCount
+                        : 0)
                 + (source.kind() == KeySource.Kind.SUBQUERY ? estimateEvaluationCost(source.rows()) : 0)
                 + Math.min(KEY_COST, estimateHashCost(keyCount)) * rowCount
                 + (KEY_COST + KEY_COST_PER_WORKER * workerCount) * keyCount;
@@ -160,7 +167,9 @@ public record FilterCosts(PlanningContext context) {
                 long rowCount = context.uniqueKeys().catalog().countCandidateRows(scan.toPlanNode(List.of()));
                 yield SCAN_COST
                         * (double) Math.min(rowCount, scan.table().rowCount())
-                        * (scan.hasOnlySimpleFilters() ? 1 : 10);
+                        * scan.filters().stream()
+                                .mapToDouble(this::estimateFilterCost)
+                                .reduce(1, Double::sum);
             }
             case Join join ->
                 estimateBuildCost(join) + estimateProbeCost(join) + TEST_COST * estimateRowCount(join.left());
@@ -173,6 +182,13 @@ public record FilterCosts(PlanningContext context) {
                                 !(node instanceof Join join && input.equals(join.right()) && isSharedOrLookup(input)))
                         .mapToDouble(this::estimateEvaluationCost)
                         .sum();
+    }
+
+    /** Returns the cost of {@code filter}, in units of {@link #SCAN_COST}. */
+    private double estimateFilterCost(Expression filter) {
+        return DimensionMatches.readsFlatStrings(filter, context.columns(), context.estimator())
+                ? 20
+                : Comparisons.findComparedColumn(filter) == null ? 1.5 : 0.2;
     }
 
     /** Returns the cost of a row in a hash table of {@code keyCount} keys. A large one misses the CPU cache, or is partitioned. */

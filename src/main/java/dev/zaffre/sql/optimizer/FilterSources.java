@@ -34,14 +34,14 @@ record FilterSources(
     private static final int MAX_CANDIDATE_COUNT = 16;
     private static final int MAX_NODE_COUNT = 40;
 
-    /** A larger build side may be partitioned, and then has no image to read. */
-    private static final double MAX_BUILD_SIDE_ROW_COUNT = 200_000;
+    /** A larger build side may be partitioned, and then has no image to read. One task reads a stored probe side. */
+    private static final double MAX_STORED_ROW_COUNT = 200_000;
 
     record Candidate(
             Kind kind,
             Relation rows,
             List<Expression> keys,
-            @Nullable Relation buildSide) {}
+            @Nullable Relation storedSide) {}
 
     /** Returns whether {@code key} depends on a column, and may be evaluated for any row. */
     static boolean isTotal(Expression key) {
@@ -52,19 +52,25 @@ record FilterSources(
 
     List<Candidate> listCandidates(List<Expression> keys) {
         List<Candidate> candidates = new ArrayList<>();
-        if (isBuildSide
-                && !(side instanceof Scan scan
-                        && (scan.findLookupKey() != null || context.joinPolicy().shouldShareImage(scan, keys)))
-                && !context.joinPolicy().avoidsBroadcasts()
-                && keys.stream().allMatch(ColumnReference.class::isInstance)
-                && context.estimator().estimateRowCount(side) * FilterCosts.estimateRetainedFraction(side)
-                        < MAX_BUILD_SIDE_ROW_COUNT) {
-            candidates.add(new Candidate(Kind.BUILD_SIDE, side, keys, side));
+        if (canBeStored(keys)) {
+            candidates.add(new Candidate(isBuildSide ? Kind.BUILD_SIDE : Kind.PROBE_SIDE, side, keys, side));
         }
         collectCandidates(side, keys, /* isNew= */ true, candidates);
         candidates.removeIf(
                 candidate -> candidate.kind() != Kind.SHARED_IMAGE && !context.supportsVersion(ClusterVersions.THIRD));
         return candidates;
+    }
+
+    /** A scan of a table is repeated rather than stored, unless it is a private build side. */
+    private boolean canBeStored(List<Expression> keys) {
+        return !(side instanceof Scan scan
+                        && (scan.findLookupKey() != null
+                                || (isBuildSide
+                                        ? context.joinPolicy().shouldShareImage(scan, keys)
+                                        : scan.filters().isEmpty())))
+                && !context.joinPolicy().avoidsBroadcasts()
+                && keys.stream().allMatch(ColumnReference.class::isInstance)
+                && new FilterCosts(context).estimateRowCount(side) < MAX_STORED_ROW_COUNT;
     }
 
     /** Adds {@code node} unless an earlier candidate is at least as good, and then the nodes below it that have {@code keys}. */

@@ -7,6 +7,7 @@ import static dev.zaffre.sql.logical.Relations.unite;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.KeySource;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
@@ -151,7 +152,10 @@ record RepeatableSuperset(Estimator estimator, boolean keepsFilters, UnaryOperat
                 || readIds.intersects(rightIds)
                 || estimator.estimateRowCount(join) * FilterCosts.estimateRetainedFraction(join.right())
                         < MAX_JOIN_FRACTION * estimator.estimateRowCount(join.left());
-        if (isUseful && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
+        // A copy would read the whole right side of a join that stores its left.
+        if (isUseful
+                && !KeySource.storesProbeSide(join)
+                && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
             BitSet inputIds = unite(readIds, findIds(join.conditions()));
             Rows left = relaxNode(join.left(), inputIds, needsEqualRows);
             Rows right = relaxNode(join.right(), inputIds, needsEqualRows);

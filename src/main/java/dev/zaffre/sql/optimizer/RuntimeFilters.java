@@ -49,6 +49,7 @@ final class RuntimeFilters {
     private final FilterCosts costs;
     private final boolean isForced;
     private final IdentityHashMap<Snapshot, Snapshot> snapshots = new IdentityHashMap<>();
+    private final List<KeySource> sources = new ArrayList<>();
     private int filterCount;
 
     /** If it {@code isForced}, it adds a filter wherever one is valid. */
@@ -97,33 +98,41 @@ final class RuntimeFilters {
         }
         Map<KeySource, Double> leftFilters = FilterCosts.collectFilters(join.left());
         Map<KeySource, Double> rightFilters = FilterCosts.collectFilters(join.right());
-        Relation right = join.right();
-        if (KINDS_DROPPING_RIGHT_ROWS.contains(join.kind()) && !costs.isSharedOrLookup(right)) {
-            // A left row that an earlier filter passes although it need not would lose its matches, and pass an outer
-            // or anti join.
+        Choice rightChoice = null;
+        if (KINDS_DROPPING_RIGHT_ROWS.contains(join.kind()) && !costs.isSharedOrLookup(join.right())) {
+            // An earlier filter may pass any left row, which then needs its matches in an outer or anti join.
             boolean keepsFilters = KINDS_DROPPING_LEFT_ROWS.contains(join.kind());
-            right = addFilter(
+            rightChoice = chooseFilter(
                     join,
-                    right,
+                    join.right(),
                     keys.stream().map(JoinKey::swapSides).toList(),
                     costs.estimateBuildCost(join),
                     new FilterSources(
                             context, join.left(), keepsFilters, /* isBuildSide= */ false, this::rewriteSnapshot),
                     subtractFilters(leftFilters, rightFilters));
         }
-        right = rewrite(right);
-        Relation left = join.left();
-        if (KINDS_DROPPING_LEFT_ROWS.contains(join.kind())) {
-            left = addFilter(
-                    join,
-                    left,
-                    keys,
-                    costs.estimateProbeCost(join),
-                    new FilterSources(
-                            context, right, /* keepsFilters= */ true, /* isBuildSide= */ true, this::rewriteSnapshot),
-                    subtractFilters(rightFilters, leftFilters));
+        if (rightChoice != null && rightChoice.source().kind() == KeySource.Kind.PROBE_SIDE) {
+            Relation left = rewrite(join.left());
+            KeySource source = new KeySource(
+                    KeySource.Kind.PROBE_SIDE, left, rightChoice.source().keys(), left, rightChoice.isDroppable());
+            return join.withInputs(left, rewrite(addFilter(join, join.right(), rightChoice, source)));
         }
-        return join.withInputs(rewrite(left), right);
+        Relation right = rewrite(applyChoice(join, join.right(), rightChoice));
+        Choice leftChoice = KINDS_DROPPING_LEFT_ROWS.contains(join.kind())
+                ? chooseFilter(
+                        join,
+                        join.left(),
+                        keys,
+                        costs.estimateProbeCost(join),
+                        new FilterSources(
+                                context,
+                                right,
+                                /* keepsFilters= */ true,
+                                /* isBuildSide= */ true,
+                                this::rewriteSnapshot),
+                        subtractFilters(rightFilters, leftFilters))
+                : null;
+        return join.withInputs(rewrite(applyChoice(join, join.left(), leftChoice)), right);
     }
 
     private static Map<KeySource, Double> subtractFilters(
@@ -134,21 +143,21 @@ final class RuntimeFilters {
     }
 
     /**
-     * Returns {@code input} of {@code join} with the best filter from {@code sources}, if any gains.
+     * Returns the best filter of {@code input} of {@code join}, if any gains.
      *
      * @param keys with their left sides over {@code input}
      * @param joinCost what the join spends on the rows of {@code input}
      * @param sourceFilters the filters of later joins that reduce the sources, but not {@code input}
      */
-    private Relation addFilter(
+    private @Nullable Choice chooseFilter(
             Join join,
             Relation input,
             List<JoinKey> keys,
             double joinCost,
-            FilterSources sources,
+            FilterSources candidates,
             Map<KeySource, Double> sourceFilters) {
         if (filterCount >= MAX_FILTER_COUNT) {
-            return input;
+            return null;
         }
         Choice best = null;
         for (List<JoinKey> subset : listKeySubsets(keys)) {
@@ -158,13 +167,13 @@ final class RuntimeFilters {
             if (!isForced && targets.stream().allMatch(target -> costs.estimateSaving(target, 0) <= 0)) {
                 continue;
             }
-            for (Candidate source :
-                    sources.listCandidates(subset.stream().map(JoinKey::right).toList())) {
+            for (Candidate source : candidates.listCandidates(
+                    subset.stream().map(JoinKey::right).toList())) {
                 Choice choice = evaluateChoice(source, targetKeys, targets, sourceFilters);
                 best = choice != null && (best == null || choice.gain > best.gain) ? choice : best;
             }
         }
-        return best == null || (best.gain <= 0 && !isForced) ? input : applyChoice(join, input, best);
+        return best == null || (best.gain <= 0 && !isForced) ? null : best;
     }
 
     /** The keys of a join may come from different tables, so each is also tried alone. */
@@ -201,7 +210,7 @@ final class RuntimeFilters {
         }
         int workerCount =
                 context.estimator().estimateWorkerCount(targets.getFirst().rows());
-        double cost = costs.estimateSourceCost(source, workerCount);
+        double cost = findSource(source, isDroppable) == null ? costs.estimateSourceCost(source, workerCount) : 0;
         return new Choice(source, targetKeys, fractionsByTarget, isDroppable, saving - cost);
     }
 
@@ -226,11 +235,35 @@ final class RuntimeFilters {
                         && filter.source().getRows().equals(source.rows()));
     }
 
-    private Relation applyChoice(Join join, Relation input, Choice choice) {
-        filterCount++;
+    private Relation applyChoice(Join join, Relation input, @Nullable Choice choice) {
+        if (choice == null) {
+            return input;
+        }
         Candidate candidate = choice.source();
-        KeySource source = new KeySource(
-                candidate.kind(), candidate.rows(), candidate.keys(), candidate.buildSide(), choice.isDroppable());
+        KeySource source = findSource(candidate, choice.isDroppable());
+        if (source == null) {
+            source = new KeySource(
+                    candidate.kind(), candidate.rows(), candidate.keys(), candidate.storedSide(), choice.isDroppable());
+            sources.add(source);
+        }
+        return addFilter(join, input, choice, source);
+    }
+
+    /** Returns an earlier subquery that can serve for {@code candidate}. One that reads an image may have fewer keys than its rows. */
+    private @Nullable KeySource findSource(Candidate candidate, boolean isDroppable) {
+        return sources.stream()
+                .filter(source -> source.getKind() == KeySource.Kind.SUBQUERY
+                        && candidate.kind() == KeySource.Kind.SUBQUERY
+                        && source.getStoredSide() == null
+                        && (isDroppable || !source.isDroppable())
+                        && source.getKeys().equals(candidate.keys())
+                        && source.getRows().equals(candidate.rows()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Relation addFilter(Join join, Relation input, Choice choice, KeySource source) {
+        filterCount++;
         return new FilterTargets(costs, join).replaceTargets(input, choice.targetKeys(), (index, target) -> {
             Double fraction = choice.fractionsByTarget().get(index);
             return fraction == null

@@ -11,6 +11,7 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.KeySource;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -37,6 +38,7 @@ final class JoinPlanner {
 
     private final Fragmenter fragmenter;
     private final Join join;
+    private final List<ColumnReference> required;
     private final BitSet rightIds;
     private final List<ColumnReference> leftOutputs;
     private final List<ColumnReference> rightOutputs;
@@ -45,6 +47,7 @@ final class JoinPlanner {
     JoinPlanner(Fragmenter fragmenter, Join join, List<ColumnReference> required) {
         this.fragmenter = fragmenter;
         this.join = join;
+        this.required = required;
         this.rightIds = Relations.findOutputs(join.right());
         this.leftOutputs = new ArrayList<>(new LinkedHashSet<>(required));
         this.isMarkRequired = leftOutputs.remove(join.mark());
@@ -63,6 +66,9 @@ final class JoinPlanner {
         if (lookupKey != null && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)) {
             return planLookup((Scan) join.right(), lookupKey);
         }
+        if (KeySource.storesProbeSide(join)) {
+            return new RuntimeFilterPlanner(fragmenter).planWithStoredProbeSide(join, leftOutputs, required);
+        }
         JoinType type = switch (join.kind()) {
             case RIGHT -> JoinType.INNER;
             case FULL -> JoinType.LEFT;
@@ -76,7 +82,7 @@ final class JoinPlanner {
             return planPartitionedInOrder(type);
         }
         BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
-        return fragmenter.builder.planWithBuildSide(join.right(), build, () -> planBroadcast(type, build));
+        return fragmenter.builder.planWithStoredSide(join.right(), build, () -> planBroadcast(type, build));
     }
 
     private RowStream planBroadcast(JoinType type, BuildSide build) {

@@ -54,10 +54,10 @@ final class PlanBuilder {
 
     private final Map<Object, Integer> imageIdsByFilter = new HashMap<>();
 
-    /** The broadcast joins whose left sides are being planned, from the innermost. */
+    /** The stored inputs of the joins whose other inputs are being planned, from the innermost. */
     private final Deque<OpenJoin> openJoins = new ArrayDeque<>();
 
-    private record OpenJoin(Relation right, BuildSide build, PlanBuilder builder) {}
+    private record OpenJoin(Relation side, BuildSide build, PlanBuilder builder) {}
 
     private static final class PartCounts {
         int imageCount;
@@ -123,20 +123,20 @@ final class PlanBuilder {
         return imageId;
     }
 
-    /** Runs {@code planJoin}, whose runtime filters may read {@code build}, the image of {@code right}. */
-    RowStream planWithBuildSide(Relation right, BuildSide build, Supplier<RowStream> planJoin) {
-        outermost.openJoins.push(new OpenJoin(right, build, this));
+    /** Runs {@code planJoin}, whose runtime filters may read {@code build}, the image of its input {@code side}. */
+    RowStream planWithStoredSide(Relation side, BuildSide build, Supplier<RowStream> planJoin) {
+        outermost.openJoins.push(new OpenJoin(side, build, this));
         RowStream rows = planJoin.get();
         outermost.openJoins.pop();
         return rows;
     }
 
-    /** Returns the private image of the build side of {@code source}, if it has one, and makes it readable for all plans. */
+    /** Returns the private image of the stored side of {@code source}, if it has one, and makes it readable for all plans. */
     @SuppressWarnings("ReferenceEquality") // An equal relation may give other rows.
     @Nullable
-    BuildSide findBuildSide(KeySource source) {
+    BuildSide findStoredSide(KeySource source) {
         for (OpenJoin join : outermost.openJoins) {
-            if (join.right() == source.getBuildSide() && join.build().layout().containsAll(source.getKeys())) {
+            if (join.side() == source.getStoredSide() && join.build().layout().containsAll(source.getKeys())) {
                 Predicate<ImageSpec> isBuild = image -> image instanceof ImageSpec.QueryImage
                         && image.id() == join.build().imageId();
                 if (join.builder() != outermost) {

@@ -17,12 +17,16 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.RuntimeFilter;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
+import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.optimizer.FilterCosts;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +68,23 @@ record RuntimeFilterPlanner(Fragmenter fragmenter) {
                 : planStep(input, outermost, required);
     }
 
+    /** Plans the {@code required} columns of {@code join}, of which {@code leftOutputs} come from a snapshot of its left side. */
+    RowStream planWithStoredProbeSide(Join join, List<ColumnReference> leftOutputs, List<ColumnReference> required) {
+        List<OrderKey> order = Relations.findOrder(join.left());
+        BitSet readIds = Relations.findIds(concatenate(
+                concatenate(leftOutputs, join.conditions()),
+                order.stream().map(OrderKey::column).toList()));
+        List<ColumnReference> layout =
+                fragmenter.columns.list(Relations.intersect(readIds, Relations.findOutputs(join.left())));
+        Snapshot snapshot = new Snapshot(join.left(), layout);
+        int imageId = fragmenter.builder.addSnapshot(snapshot, () -> fragmenter.createNestedPlan(join.left(), layout));
+        Relation left = order.isEmpty() ? snapshot : new Sort(snapshot, order, 0, Relation.UNLIMITED);
+        return fragmenter.builder.planWithStoredSide(
+                join.left(),
+                new BuildSide(imageId, snapshot, layout, List.of(), null, List.of()),
+                () -> fragmenter.plan(join.withInputs(left, join.right()), required));
+    }
+
     private Join createSemiJoin(Relation input, RuntimeFilter filter) {
         Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>();
         Scan dimension = Relations.copyScan((Scan) filter.source().getRows(), fragmenter.columns, copies);
@@ -76,8 +97,8 @@ record RuntimeFilterPlanner(Fragmenter fragmenter) {
 
     private RowStream planStep(Relation input, RuntimeFilter filter, List<ColumnReference> required) {
         KeySource source = filter.source();
-        BuildSide build = fragmenter.builder.findBuildSide(source);
-        if (source.getKind() == KeySource.Kind.BUILD_SIDE && build == null) {
+        BuildSide build = fragmenter.builder.findStoredSide(source);
+        if (source.getKind() != KeySource.Kind.SUBQUERY && build == null) {
             return fragmenter.plan(input, required);
         }
         int imageId = fragmenter.builder.addRuntimeFilter(

@@ -8,6 +8,7 @@ import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.scan.ColumnCache.Entry;
 import java.util.HashMap;
@@ -71,6 +72,11 @@ public final class ScanFactory implements OperatorFactory {
         this.splits = new SplitQueue(splits, hasStatistics ? threshold : null, laneCount);
         this.fragment = fragment;
         this.resources = resources;
+    }
+
+    /** Returns whether a scan cannot test {@code condition} on packed values. */
+    public static boolean needsDecodedRows(Expression condition) {
+        return ScanCondition.analyzeFilter(condition).stream().anyMatch(ScanCondition.Residual.class::isInstance);
     }
 
     @Override
