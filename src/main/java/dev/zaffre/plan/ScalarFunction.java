@@ -12,28 +12,28 @@ package dev.zaffre.plan;
  */
 public enum ScalarFunction {
     /** Two or more arguments, three-valued. An argument raises no error for rows that earlier ones have decided. */
-    AND,
-    OR,
-    NOT,
-    IS_NULL,
-    IS_NOT_NULL,
-    EQUAL,
-    NOT_EQUAL,
-    LESS_THAN,
-    LESS_THAN_OR_EQUAL,
-    GREATER_THAN,
-    GREATER_THAN_OR_EQUAL,
+    AND(Fallibility.INFALLIBLE),
+    OR(Fallibility.INFALLIBLE),
+    NOT(Fallibility.INFALLIBLE),
+    IS_NULL(Fallibility.INFALLIBLE),
+    IS_NOT_NULL(Fallibility.INFALLIBLE),
+    EQUAL(Fallibility.INFALLIBLE),
+    NOT_EQUAL(Fallibility.INFALLIBLE),
+    LESS_THAN(Fallibility.INFALLIBLE),
+    LESS_THAN_OR_EQUAL(Fallibility.INFALLIBLE),
+    GREATER_THAN(Fallibility.INFALLIBLE),
+    GREATER_THAN_OR_EQUAL(Fallibility.INFALLIBLE),
     /** Never NULL. */
-    IS_NOT_DISTINCT_FROM,
+    IS_NOT_DISTINCT_FROM(Fallibility.INFALLIBLE),
     /** (value, literal...), where the literals have the type of the value and may be NULL. */
-    IN,
+    IN(Fallibility.INFALLIBLE),
     /** (condition, result)..., else-result. The results have the type of the call; only the chosen one raises errors. */
-    CASE,
+    CASE(Fallibility.INFALLIBLE),
     /** The arguments have the type of the call; those after the first non-NULL one raise no errors. */
-    COALESCE,
+    COALESCE(Fallibility.INFALLIBLE),
     /** The arguments have the type of the call; NULLs are ignored. */
-    GREATEST,
-    LEAST,
+    GREATEST(Fallibility.INFALLIBLE),
+    LEAST(Fallibility.INFALLIBLE),
     /** Converts to the type of the call; the zone of a TIMESTAMPTZ is UTC. */
     CAST,
     /** As CAST, but NULL for a value that CAST fails for. */
@@ -75,12 +75,12 @@ public enum ScalarFunction {
     /** (string, pattern, escape literal); an empty escape means none. */
     LIKE,
     /** Two or more strings, as the || operator. */
-    CONCAT,
+    CONCAT(Fallibility.INFALLIBLE),
     /** Code points of a VARCHAR, bytes of a VARBINARY. */
-    LENGTH,
+    LENGTH(Fallibility.INFALLIBLE),
     OCTET_LENGTH,
-    UPPER,
-    LOWER,
+    UPPER(Fallibility.INFALLIBLE),
+    LOWER(Fallibility.INFALLIBLE),
     INITCAP,
     /** (string, start [, length]). */
     SUBSTRING,
@@ -98,8 +98,8 @@ public enum ScalarFunction {
     /** (string, search); 0 if absent. */
     POSITION,
     /** (string, prefix). */
-    STARTS_WITH,
-    ENDS_WITH,
+    STARTS_WITH(Fallibility.INFALLIBLE),
+    ENDS_WITH(Fallibility.INFALLIBLE),
     /** (string, delimiter, field number). */
     SPLIT_PART,
     /** (string, count). */
@@ -124,7 +124,7 @@ public enum ScalarFunction {
     REGEXP_EXTRACT,
 
     /** (lower-case field literal such as 'year' or 'dow', DATE or TIMESTAMP); returns a whole number in the LONG layout. */
-    EXTRACT,
+    EXTRACT(Fallibility.INFALLIBLE),
     /** (lower-case unit literal, DATE or TIMESTAMP); returns the type of the second argument. */
     DATE_TRUNC,
     /** (DATE or TIMESTAMP, integer), or (TIMESTAMPTZ, integer, zone); returns the type of the first argument. */
@@ -152,14 +152,14 @@ public enum ScalarFunction {
     INTERVAL_DAYS,
     INTERVAL_MICROSECONDS,
     /** In microseconds, for which a month has 30 days and a day 24 hours. */
-    INTERVAL_LENGTH,
+    INTERVAL_LENGTH(Fallibility.INFALLIBLE),
     JUSTIFY_HOURS,
     JUSTIFY_DAYS,
     /** (TIMESTAMP, TIMESTAMP): the first minus the second, as an INTERVAL with months. */
     AGE,
 
     /** A DOUBLE that is uniformly distributed from 0 to below 1, and depends only on the arguments. Never NULL. */
-    UNIFORM_HASH,
+    UNIFORM_HASH(Fallibility.INFALLIBLE),
 
     /** (result of POWER_SUMS): the sum of the values, rounded once. */
     PRECISE_SUM,
@@ -191,6 +191,26 @@ public enum ScalarFunction {
     APPLY,
     /** (BIGINT row index, integer literal): the value of an argument or a step of APPLY. It exists only in the evaluator. */
     STEP_VALUE;
+
+    private enum Fallibility {
+        FALLIBLE,
+        INFALLIBLE
+    }
+
+    private final Fallibility fallibility;
+
+    ScalarFunction() {
+        this(Fallibility.FALLIBLE);
+    }
+
+    ScalarFunction(Fallibility fallibility) {
+        this.fallibility = fallibility;
+    }
+
+    /** Returns whether no valid values of any types make it fail. */
+    public boolean isInfallible() {
+        return fallibility == Fallibility.INFALLIBLE;
+    }
 
     /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
     public boolean isComparison() {

@@ -116,7 +116,7 @@ final class ComputedValues {
     private List<@Nullable Object> describeRecord(Object node, boolean isInSubquery) {
         List<@Nullable Object> parts = new ArrayList<>();
         parts.add(
-                node instanceof FunctionCall call && FunctionNames.getName(call).equals("random")
+                node instanceof FunctionCall call && FunctionBinder.isVolatile(FunctionNames.getName(call))
                         ? call.position()
                         : node.getClass());
         for (Method accessor : ACCESSORS.get(node.getClass())) {

@@ -404,11 +404,8 @@ final class ExpressionBinder {
                 name.equals("coalesce") ? bindBranches(false, nodes, index -> bind(nodes.get(index))) : bindAll(nodes);
         TypeSuggestions.recordCall(context, name, nodes, arguments);
         return locateErrors(call.position(), () -> {
-            if (name.equals("random")) {
-                Arguments.requireCount(name, arguments, 0, 0);
-                return subqueries.drawRandomValue(call.position(), fields);
-            }
-            return functions.bindFunction(name, arguments);
+            Expression value = functions.bindFunction(name, arguments);
+            return FunctionBinder.isVolatile(name) ? subqueries.drawRandomValue(call.position(), fields) : value;
         });
     }
 

@@ -56,8 +56,7 @@ public final class FunctionNames {
         if (FunctionBinder.isFunction(name) || FunctionBinder.isAggregate(name)) {
             return;
         }
-        Set<String> names = Sets.union(
-                Sets.union(WINDOW_NAMES, GROUP_ONLY_NAMES), Sets.union(Set.of("random"), FunctionBinder.listNames()));
+        Set<String> names = Sets.union(Sets.union(WINDOW_NAMES, GROUP_ONLY_NAMES), FunctionBinder.listNames());
         if (!names.contains(name)) {
             throw createInvalidError(
                     call.position(),

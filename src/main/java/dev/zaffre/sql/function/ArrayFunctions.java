@@ -37,20 +37,25 @@ public final class ArrayFunctions {
     static void defineAll(Functions functions) {
         functions.define(
                 "array",
-                0,
-                Functions.ANY_COUNT,
+                "[any...]",
+                "As `ARRAY[...]`",
                 arguments -> createArray(
                         arguments.coercions().unify(arguments.values()),
                         arguments.coercions().findCommonType(arguments.values())));
-        functions.define("cardinality", 1, 1, arguments -> countElements(getArray(arguments, 0)));
+        functions.define(
+                "cardinality", "array", "The number of elements", arguments -> countElements(getArray(arguments, 0)));
         functions.define(
                 "array_length array_upper",
-                2,
-                2,
+                "array, integer",
+                "That number for dimension 1; NULL if it is empty",
                 arguments -> bindBound(arguments, countElements(getArray(arguments, 0))));
-        functions.define("array_lower", 2, 2, arguments -> bindBound(arguments, Literal.of(Type.INTEGER, 1)));
-        functions.define("array_get", 2, 2, ArrayFunctions::bindSubscript);
-        functions.define("array_slice", 3, 3, arguments -> {
+        functions.define(
+                "array_lower",
+                "array, integer",
+                "1 for dimension 1; NULL if it is empty",
+                arguments -> bindBound(arguments, Literal.of(Type.INTEGER, 1)));
+        functions.define("array_get", "array, integer", "As `a[i]`", ArrayFunctions::bindSubscript);
+        functions.define("array_slice", "array, integer, integer", "As `a[i:j]`", arguments -> {
             Expression array = getArray(arguments, 0);
             return callText(
                     TextFunction.ARRAY_SLICE,
@@ -59,7 +64,7 @@ public final class ArrayFunctions {
                     cast(arguments.getNumber(1), Type.BIGINT),
                     cast(arguments.getNumber(2), Type.BIGINT));
         });
-        functions.define("array_position", 2, 2, arguments -> {
+        functions.define("array_position", "array, any", "The first index of an element", arguments -> {
             Expression index = searchElement(arguments);
             Expression notNull = createPredicate(ScalarFunction.IS_NOT_NULL, arguments.get(1));
             return createCase(
@@ -67,29 +72,37 @@ public final class ArrayFunctions {
                     createCase(Arithmetic.compareWithZero(ScalarFunction.GREATER_THAN, index), index),
                     Scalars.raise(Type.INTEGER, ErrorCode.UNSUPPORTED, "array_position of NULL is not supported"));
         });
-        functions.define("contains", 2, 2, ArrayFunctions::bindMembership);
-        functions.define("array_cat array_append array_prepend", 2, 2, ArrayFunctions::bindConcatenation);
+        functions.define("contains", "array, any", "As `= ANY`, as in Trino", ArrayFunctions::bindMembership);
+        functions.define(
+                "array_cat array_append array_prepend",
+                "array, array",
+                "As `\\|\\|`, with an array, a last or a first element",
+                ArrayFunctions::bindConcatenation);
         functions.define(
                 "array_remove",
-                2,
-                2,
+                "array, any",
+                "Without the equal elements",
                 arguments ->
                         callOnArrays(TextFunction.ARRAY_REMOVE, null, unifyArrays(arguments, /* wrapsText= */ true)));
-        functions.define("array_to_string array_join", 2, 3, arguments -> {
-            Expression[] operands = {getArray(arguments, 0), arguments.coerce(1, Type.VARCHAR)};
-            Expression joined = callText(TextFunction.ARRAY_TO_STRING, Type.VARCHAR, operands);
-            return arguments.size() == 2
-                    ? joined
-                    : coalesce(
-                            callText(
-                                    TextFunction.ARRAY_TO_STRING,
-                                    Type.VARCHAR,
-                                    operands[0],
-                                    operands[1],
-                                    arguments.coerce(2, Type.VARCHAR)),
-                            joined);
-        });
-        functions.define("string_to_array", 2, 2, ArrayFunctions::bindSplit);
+        functions.define(
+                "array_to_string array_join",
+                "array, text [, text]",
+                "The elements with a delimiter, and a text for NULL",
+                arguments -> {
+                    Expression[] operands = {getArray(arguments, 0), arguments.coerce(1, Type.VARCHAR)};
+                    Expression joined = callText(TextFunction.ARRAY_TO_STRING, Type.VARCHAR, operands);
+                    return arguments.size() == 2
+                            ? joined
+                            : coalesce(
+                                    callText(
+                                            TextFunction.ARRAY_TO_STRING,
+                                            Type.VARCHAR,
+                                            operands[0],
+                                            operands[1],
+                                            arguments.coerce(2, Type.VARCHAR)),
+                                    joined);
+                });
+        functions.define("string_to_array", "text, text", "The fields between delimiters", ArrayFunctions::bindSplit);
     }
 
     /** Returns the text that {@code value} has as an element. It is never NULL. */

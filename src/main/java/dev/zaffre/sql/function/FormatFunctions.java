@@ -29,37 +29,37 @@ final class FormatFunctions {
     static void defineAll(Functions functions) {
         functions.define(
                 "quote_ident",
-                1,
-                1,
+                "text",
+                "As an SQL name",
                 arguments -> callText(TextFunction.QUOTE_IDENTIFIER, Type.VARCHAR, arguments.coerce(0, Type.VARCHAR)));
         functions.define(
                 "quote_literal",
-                1,
-                1,
+                "any",
+                "As an SQL string",
                 arguments -> callText(
                         TextFunction.QUOTE_LITERAL,
                         Type.VARCHAR,
                         arguments.coercions().convert(arguments.get(0), Type.VARCHAR)));
         functions.define(
                 "quote_nullable",
-                1,
-                1,
+                "any",
+                "As an SQL string, or `NULL`",
                 arguments -> formatValue("L", arguments.coercions().convert(arguments.get(0), Type.VARCHAR)));
         functions.define(
                 "parse_ident",
-                1,
-                1,
+                "text",
+                "The parts of a qualified name",
                 arguments -> callText(
                         TextFunction.PARSE_IDENTIFIER, Type.VARCHAR.toArrayType(), arguments.coerce(0, Type.VARCHAR)));
         functions.define(
                 "hashtext",
-                1,
-                1,
+                "text",
+                "PostgreSQL's hash",
                 arguments -> callText(TextFunction.HASH_TEXT, Type.INTEGER, arguments.coerce(0, Type.VARCHAR)));
         functions.define(
                 "format",
-                1,
-                Functions.ANY_COUNT,
+                "'%I' [, any...]",
+                "The format with its `%s`, `%I` and `%L` replaced",
                 arguments ->
                         arguments.bindWithText(0, "format", Type.VARCHAR, format -> bindFormat(format, arguments)));
     }

@@ -41,6 +41,11 @@ public final class FunctionBinder {
         return Functions.listNames().contains(name);
     }
 
+    /** Returns whether {@code name} has another result for each row. {@link #bindFunction} then only checks its arguments. */
+    public static boolean isVolatile(String name) {
+        return Functions.isVolatile(name);
+    }
+
     /** Returns whether {@link #bindAggregate} accepts {@code name}. */
     public static boolean isAggregate(String name) {
         return AggregateFunctions.NAMES.contains(name);

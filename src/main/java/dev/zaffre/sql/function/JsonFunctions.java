@@ -19,7 +19,6 @@ import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** The operators and functions of JSON and JSONB, and Trino's functions with a path. */
@@ -29,46 +28,44 @@ final class JsonFunctions {
     private JsonFunctions() {}
 
     static void defineAll(Functions functions) {
-        for (Type type : List.of(Type.JSON, Type.JSONB)) {
-            String prefix = type.toString().toLowerCase(Locale.ROOT);
-            functions.define(
-                    "to_" + prefix,
-                    1,
-                    1,
-                    arguments -> cast(convertToJson(arguments.get(0), arguments.coercions()), type));
-            functions.define(
-                    prefix + "_build_array",
-                    0,
-                    Functions.ANY_COUNT,
-                    arguments -> cast(buildValue(arguments, /* isObject= */ false), type));
-            functions.define(
-                    prefix + "_build_object",
-                    0,
-                    Functions.ANY_COUNT,
-                    arguments -> cast(buildValue(arguments, /* isObject= */ true), type));
-            functions.define(
-                    prefix + "_typeof",
-                    1,
-                    1,
-                    arguments -> callText(TextFunction.JSON_TYPE, Type.VARCHAR, getJson(arguments)));
-            functions.define(
-                    prefix + "_array_length",
-                    1,
-                    1,
-                    arguments -> ArrayFunctions.countElements(listMembers(getJson(arguments), "array")));
-            functions.define(prefix + "_extract_path", 2, Functions.ANY_COUNT, JsonFunctions::bindKeyList);
-            functions.define(
-                    prefix + "_extract_path_text",
-                    2,
-                    Functions.ANY_COUNT,
-                    arguments -> unquoteValue(bindKeyList(arguments)));
-        }
+        functions.define(
+                "to_json to_jsonb",
+                "any",
+                "The value as JSON",
+                arguments -> castResult(arguments, convertToJson(arguments.get(0), arguments.coercions())));
+        functions.define(
+                "json_build_array jsonb_build_array",
+                "[any...]",
+                "An array of the values",
+                arguments -> castResult(arguments, buildValue(arguments, /* isObject= */ false)));
+        functions.define(
+                "json_build_object jsonb_build_object",
+                "[text, any...]",
+                "An object of alternating keys and values",
+                arguments -> castResult(arguments, buildValue(arguments, /* isObject= */ true)));
+        functions.define(
+                "json_typeof jsonb_typeof",
+                "json",
+                "The name of its type",
+                arguments -> callText(TextFunction.JSON_TYPE, Type.VARCHAR, getJson(arguments)));
+        functions.define(
+                "json_array_length jsonb_array_length",
+                "json",
+                "The number of elements",
+                arguments -> ArrayFunctions.countElements(listMembers(getJson(arguments), "array")));
+        functions.define(
+                "json_extract_path jsonb_extract_path", "json, text...", "As `#>`", JsonFunctions::bindKeyList);
+        functions.define(
+                "json_extract_path_text jsonb_extract_path_text",
+                "json, text...",
+                "As `#>>`",
+                arguments -> unquoteValue(bindKeyList(arguments)));
         functions.define(
                 "array_to_json",
-                1,
-                1,
+                "array",
+                "As `to_json`",
                 arguments -> convertToJson(ArrayFunctions.getArray(arguments, 0), arguments.coercions()));
-        functions.define("jsonb_exists", 2, 2, arguments -> {
+        functions.define("jsonb_exists", "json, text", "As `?`", arguments -> {
             Expression key = arguments.coerce(1, Type.VARCHAR);
             return createCase(
                     createPredicate(ScalarFunction.IS_NOT_NULL, key),
@@ -79,22 +76,32 @@ final class JsonFunctions {
         });
         functions.define(
                 "jsonb_exists_any",
-                2,
-                2,
+                "json, array",
+                "As `?\\|`",
                 arguments -> testKeys(TextFunction.JSON_HAS_ANY_KEY, arguments, arguments.coerce(1, TEXT_ARRAY)));
         functions.define(
                 "jsonb_exists_all",
-                2,
-                2,
+                "json, array",
+                "As `?&`",
                 arguments -> testKeys(TextFunction.JSON_HAS_ALL_KEYS, arguments, arguments.coerce(1, TEXT_ARRAY)));
-        functions.define("json_extract", 2, 2, JsonFunctions::bindPath);
-        functions.define("json_extract_scalar", 2, 2, arguments -> {
-            Expression value = bindPath(arguments);
-            Expression typeName = callText(TextFunction.JSON_TYPE, Type.VARCHAR, value);
-            return createCase(
-                    Scalars.not(createPredicate(ScalarFunction.IN, typeName, toLiteral("object"), toLiteral("array"))),
-                    unquoteValue(value));
-        });
+        functions.define(
+                "json_extract",
+                "json, text",
+                "The value at a path such as `$.items[0].name`, as in Trino",
+                JsonFunctions::bindPath);
+        functions.define(
+                "json_extract_scalar", "json, text", "Its text, unless it is an object or an array", arguments -> {
+                    Expression value = bindPath(arguments);
+                    Expression typeName = callText(TextFunction.JSON_TYPE, Type.VARCHAR, value);
+                    return createCase(
+                            Scalars.not(createPredicate(
+                                    ScalarFunction.IN, typeName, toLiteral("object"), toLiteral("array"))),
+                            unquoteValue(value));
+                });
+    }
+
+    private static Expression castResult(Arguments arguments, Expression json) {
+        return cast(json, arguments.functionName().contains("jsonb") ? Type.JSONB : Type.JSON);
     }
 
     /** Binds {@code ->}, {@code ->>}, {@code #>} or {@code #>>}. */

@@ -12,12 +12,11 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.function.FunctionDescriptor.Volatility;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -28,40 +27,81 @@ final class NumberFunctions {
     private NumberFunctions() {}
 
     static void defineAll(Functions functions) {
-        Map.<String, UnaryOperator<Expression>>of(
-                        "abs", Arithmetic::removeSign,
-                        "sign", number -> Arithmetic.bindWholeNumber(ScalarFunction.SIGN, number),
-                        "floor", number -> Arithmetic.bindWholeNumber(ScalarFunction.FLOOR, number),
-                        "ceil ceiling", number -> Arithmetic.bindWholeNumber(ScalarFunction.CEILING, number),
-                        "degrees", number -> Arithmetic.divide(number, RADIANS_PER_DEGREE),
-                        "radians", number -> Arithmetic.multiply(number, RADIANS_PER_DEGREE),
-                        "log2",
-                                number -> call(
-                                        ScalarFunction.LOGARITHM,
-                                        DOUBLE,
-                                        Literal.of(DOUBLE, 2.0),
-                                        cast(number, DOUBLE)))
-                .forEach((names, binder) ->
-                        functions.define(names, 1, 1, arguments -> binder.apply(arguments.getNumber(0))));
-        functions.define("round", 1, 2, arguments -> bindRounding(ScalarFunction.ROUND, arguments));
-        functions.define("trunc truncate", 1, 2, arguments -> bindRounding(ScalarFunction.TRUNCATE, arguments));
-        functions.define("width_bucket", 4, 4, NumberFunctions::bindWidthBucket);
-        functions.define("mod", 2, 2, arguments -> new Operators(arguments.coercions()).bind("%", arguments.values()));
-        functions.define("pi", 0, 0, _ -> Literal.of(DOUBLE, Math.PI));
+        defineUnary(functions, "abs", "The absolute value", Arithmetic::removeSign);
+        defineUnary(functions, "sign", "-1, 0 or 1", number -> Arithmetic.bindWholeNumber(ScalarFunction.SIGN, number));
+        defineUnary(
+                functions, "floor", "Rounded down", number -> Arithmetic.bindWholeNumber(ScalarFunction.FLOOR, number));
+        defineUnary(
+                functions,
+                "ceil ceiling",
+                "Rounded up",
+                number -> Arithmetic.bindWholeNumber(ScalarFunction.CEILING, number));
+        functions.define(
+                "round",
+                "number [, integer]",
+                "Rounded to that many decimal places",
+                arguments -> bindRounding(ScalarFunction.ROUND, arguments));
+        functions.define(
+                "trunc truncate",
+                "number [, integer]",
+                "Rounded toward zero",
+                arguments -> bindRounding(ScalarFunction.TRUNCATE, arguments));
+        functions.define(
+                "width_bucket",
+                "number, number, number, integer",
+                "The bucket of the first between two bounds, for that many buckets",
+                NumberFunctions::bindWidthBucket);
+        functions.define(
+                "mod",
+                "number, number",
+                "The remainder, as `%`",
+                arguments -> new Operators(arguments.coercions()).bind("%", arguments.values()));
+        functions.define("pi", "", "π", _ -> Literal.of(DOUBLE, Math.PI));
         functions.define(
                 "log",
-                1,
-                2,
+                "double [, double]",
+                "The logarithm to base 10, or that of the second to the base of the first",
                 arguments -> arguments.callCoerced(
                         arguments.size() == 1 ? ScalarFunction.LOG10 : ScalarFunction.LOGARITHM,
                         DOUBLE,
                         DOUBLE,
                         DOUBLE));
-        functions.defineFixed("power pow", ScalarFunction.POWER, DOUBLE, DOUBLE, DOUBLE);
-        functions.defineFixed("atan2", ScalarFunction.ATAN2, DOUBLE, DOUBLE, DOUBLE);
-        for (ScalarFunction function : EnumSet.range(ScalarFunction.SQRT, ScalarFunction.ATAN)) {
-            functions.defineFixed(function.name().toLowerCase(Locale.ROOT), function, DOUBLE, DOUBLE);
-        }
+        functions.defineFixed("power pow", "double, double", "The power, as `^`", ScalarFunction.POWER, DOUBLE);
+        functions.defineFixed("atan2", "double, double", "The angle of y and x", ScalarFunction.ATAN2, DOUBLE);
+        defineByName(functions, "sqrt cbrt exp ln log10", "Roots, the exponential function and logarithms");
+        defineUnary(
+                functions,
+                "log2",
+                "The logarithm to base 2",
+                number -> call(ScalarFunction.LOGARITHM, DOUBLE, Literal.of(DOUBLE, 2.0), cast(number, DOUBLE)));
+        defineByName(functions, "sin cos tan asin acos atan", "Trigonometry, in radians");
+        defineUnary(
+                functions,
+                "degrees",
+                "An angle in radians as degrees",
+                number -> Arithmetic.divide(number, RADIANS_PER_DEGREE));
+        defineUnary(
+                functions,
+                "radians",
+                "An angle in degrees as radians",
+                number -> Arithmetic.multiply(number, RADIANS_PER_DEGREE));
+        functions.define(
+                "random", "", Volatility.VOLATILE, "A `DOUBLE` from 0 to below 1", _ -> new Literal(DOUBLE, null));
+    }
+
+    private static void defineUnary(
+            Functions functions, String names, String description, UnaryOperator<Expression> binder) {
+        functions.define(names, "number", description, arguments -> binder.apply(arguments.getNumber(0)));
+    }
+
+    /** Defines functions of a DOUBLE that have the names of their {@link ScalarFunction}. */
+    private static void defineByName(Functions functions, String names, String description) {
+        functions.define(
+                names,
+                "double",
+                description,
+                arguments -> arguments.callCoerced(
+                        ScalarFunction.valueOf(arguments.functionName().toUpperCase(Locale.ROOT)), DOUBLE, DOUBLE));
     }
 
     private static Expression bindRounding(ScalarFunction function, Arguments arguments) {

@@ -34,37 +34,92 @@ final class StringFunctions {
     static void defineAll(Functions functions) {
         functions.define(
                 "length char_length character_length",
-                1,
-                1,
+                "text",
+                "The number of characters, or of a `VARBINARY`'s bytes",
                 arguments -> callOnStrings(ScalarFunction.LENGTH, INTEGER, arguments));
         functions.define(
-                "octet_length", 1, 1, arguments -> callOnStrings(ScalarFunction.OCTET_LENGTH, INTEGER, arguments));
-        functions.define("md5", 1, 1, arguments -> callOnStrings(ScalarFunction.MD5, VARCHAR, arguments));
-        functions.defineFixed("upper", ScalarFunction.UPPER, VARCHAR, VARCHAR);
-        functions.defineFixed("lower", ScalarFunction.LOWER, VARCHAR, VARCHAR);
-        functions.defineFixed("initcap", ScalarFunction.INITCAP, VARCHAR, VARCHAR);
-        functions.defineFixed("reverse", ScalarFunction.REVERSE, VARCHAR, VARCHAR);
-        functions.defineFixed("left", ScalarFunction.LEFT, VARCHAR, VARCHAR, BIGINT);
-        functions.defineFixed("right", ScalarFunction.RIGHT, VARCHAR, VARCHAR, BIGINT);
-        functions.defineFixed("repeat", ScalarFunction.REPEAT, VARCHAR, VARCHAR, BIGINT);
-        functions.defineFixed("replace", ScalarFunction.REPLACE, VARCHAR, VARCHAR, VARCHAR, VARCHAR);
-        functions.defineFixed("split_part", ScalarFunction.SPLIT_PART, VARCHAR, VARCHAR, VARCHAR, BIGINT);
-        functions.defineFixed("strpos", ScalarFunction.POSITION, INTEGER, VARCHAR, VARCHAR);
-        functions.defineFixed("starts_with", ScalarFunction.STARTS_WITH, BOOLEAN, VARCHAR, VARCHAR);
-        functions.defineFixed("ends_with", ScalarFunction.ENDS_WITH, BOOLEAN, VARCHAR, VARCHAR);
-        functions.defineFixed("ascii", ScalarFunction.ASCII, INTEGER, VARCHAR);
-        functions.defineFixed("chr", ScalarFunction.CHR, VARCHAR, BIGINT);
-        functions.define("position", 2, 2, arguments -> {
+                "octet_length",
+                "text",
+                "The number of bytes",
+                arguments -> callOnStrings(ScalarFunction.OCTET_LENGTH, INTEGER, arguments));
+        functions.define(
+                "md5",
+                "text",
+                "The digest in hexadecimal",
+                arguments -> callOnStrings(ScalarFunction.MD5, VARCHAR, arguments));
+        functions.defineFixed("upper", "text", "In upper case", ScalarFunction.UPPER, VARCHAR);
+        functions.defineFixed("lower", "text", "In lower case", ScalarFunction.LOWER, VARCHAR);
+        functions.defineFixed(
+                "initcap", "text", "With a capital at the start of each word", ScalarFunction.INITCAP, VARCHAR);
+        functions.defineFixed("reverse", "text", "In reverse order", ScalarFunction.REVERSE, VARCHAR);
+        functions.defineFixed(
+                "left",
+                "text, integer",
+                "The first characters; a negative count omits the last",
+                ScalarFunction.LEFT,
+                VARCHAR);
+        functions.defineFixed(
+                "right",
+                "text, integer",
+                "The last characters; a negative count omits the first",
+                ScalarFunction.RIGHT,
+                VARCHAR);
+        functions.defineFixed("repeat", "text, integer", "That many copies", ScalarFunction.REPEAT, VARCHAR);
+        functions.defineFixed(
+                "replace",
+                "text, text, text",
+                "With each occurrence of the second replaced by the third",
+                ScalarFunction.REPLACE,
+                VARCHAR);
+        functions.defineFixed(
+                "split_part", "text, text, integer", "A field between delimiters", ScalarFunction.SPLIT_PART, VARCHAR);
+        functions.defineFixed(
+                "strpos",
+                "text, text",
+                "The position of the second in the first, or 0",
+                ScalarFunction.POSITION,
+                INTEGER);
+        functions.defineFixed(
+                "starts_with", "text, text", "Whether it has the prefix", ScalarFunction.STARTS_WITH, BOOLEAN);
+        functions.defineFixed(
+                "ends_with", "text, text", "Whether it has the suffix", ScalarFunction.ENDS_WITH, BOOLEAN);
+        functions.defineFixed("ascii", "text", "The first code point", ScalarFunction.ASCII, INTEGER);
+        functions.defineFixed("chr", "integer", "The character of a code point", ScalarFunction.CHR, VARCHAR);
+        functions.define("position", "text, text", "As `position(part IN text)`", arguments -> {
             Type type = chooseStringType(arguments);
             return call(ScalarFunction.POSITION, INTEGER, arguments.coerce(1, type), arguments.coerce(0, type));
         });
-        functions.define("substr", 2, 3, StringFunctions::bindSlice);
-        functions.define("substring", 2, 3, StringFunctions::bindSubstring);
-        functions.define("lpad", 2, 3, arguments -> bindPadding(ScalarFunction.LEFT_PAD, arguments));
-        functions.define("rpad", 2, 3, arguments -> bindPadding(ScalarFunction.RIGHT_PAD, arguments));
-        functions.define("ltrim", 1, 2, arguments -> bindTrim(ScalarFunction.LEFT_TRIM, arguments));
-        functions.define("rtrim", 1, 2, arguments -> bindTrim(ScalarFunction.RIGHT_TRIM, arguments));
-        functions.define("btrim", 1, 2, arguments -> {
+        functions.define(
+                "substr",
+                "text, integer [, integer]",
+                "The part with a start and a length",
+                StringFunctions::bindSlice);
+        functions.define(
+                "substring",
+                "text, integer [, integer]",
+                "As `substr`, also with `FROM` and `FOR`. With a pattern, the first group of its match, or else the match",
+                StringFunctions::bindSubstring);
+        functions.define(
+                "lpad",
+                "text, integer [, text]",
+                "Padded on the left, or cut, to a length",
+                arguments -> bindPadding(ScalarFunction.LEFT_PAD, arguments));
+        functions.define(
+                "rpad",
+                "text, integer [, text]",
+                "Padded on the right, or cut, to a length",
+                arguments -> bindPadding(ScalarFunction.RIGHT_PAD, arguments));
+        functions.define(
+                "ltrim",
+                "text [, text]",
+                "Without leading spaces, or those characters",
+                arguments -> bindTrim(ScalarFunction.LEFT_TRIM, arguments));
+        functions.define(
+                "rtrim",
+                "text [, text]",
+                "Without trailing spaces, or those characters",
+                arguments -> bindTrim(ScalarFunction.RIGHT_TRIM, arguments));
+        functions.define("btrim", "text [, text]", "Without either, as `trim`", arguments -> {
             Expression trimmed = bindTrim(ScalarFunction.LEFT_TRIM, arguments);
             return call(
                     ScalarFunction.RIGHT_TRIM,
@@ -72,20 +127,35 @@ final class StringFunctions {
                     trimmed,
                     arguments.append(SPACE).coerce(1, trimmed.type()));
         });
-        functions.define("concat", 1, Functions.ANY_COUNT, arguments -> joinStrings(EMPTY, formatValues(arguments)));
-        functions.define("concat_ws", 2, Functions.ANY_COUNT, StringFunctions::bindSeparatedConcatenation);
-        functions.define("regexp_extract", 2, 3, arguments -> {
-            Arguments allArguments = bindPattern(arguments.append(toLiteral(0)));
-            allArguments.requireConstant(2, BIGINT, "group");
-            return allArguments.callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, VARCHAR, VARCHAR, BIGINT);
-        });
+        functions.define(
+                "concat",
+                "any...",
+                "The texts of those that are not NULL",
+                arguments -> joinStrings(EMPTY, formatValues(arguments)));
+        functions.define(
+                "concat_ws",
+                "text, any...",
+                "As `concat`, with a separator",
+                StringFunctions::bindSeparatedConcatenation);
+        functions.define(
+                "regexp_extract",
+                "text, 'a(.)' [, 0]",
+                "The first match or one of its groups, as in Trino",
+                arguments -> {
+                    Arguments allArguments = bindPattern(arguments.append(toLiteral(0)));
+                    allArguments.requireConstant(2, BIGINT, "group");
+                    return allArguments.callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, VARCHAR, VARCHAR, BIGINT);
+                });
         functions.define(
                 "regexp_replace",
-                3,
-                4,
+                "text, 'a(.)', '\\1' [, 'gi']",
+                "With the first match replaced, or with `g` all; `i` ignores case. The replacement takes `\\1` to `\\9` and `\\&`",
                 arguments -> bindRegexReplacement(bindPattern(preferLongestMatch(arguments.append(EMPTY)))));
         functions.define(
-                "regexp_like", 2, 2, arguments -> callWithPattern(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments));
+                "regexp_like",
+                "text, 'a.'",
+                "Whether it has a match, as `~`",
+                arguments -> callWithPattern(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments));
     }
 
     static Expression encodeRow(List<Expression> fields) {

@@ -18,7 +18,6 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ComparisonKeys;
 import java.util.Locale;
-import java.util.Map;
 
 /** The functions that take dates, timestamps and intervals apart. */
 final class TimeFields {
@@ -33,30 +32,38 @@ final class TimeFields {
     private TimeFields() {}
 
     static void defineAll(Functions functions) {
-        functions.define("extract", 2, 2, TimeFields::bindExtract);
-        functions.define("date_part", 2, 2, arguments -> cast(bindExtract(arguments), DOUBLE));
-        functions.define("date_trunc", 2, 3, TimeFields::bindTruncation);
-        Map.of(
-                        "day_of_week",
-                        "isodow",
-                        "day_of_month",
-                        "day",
-                        "day_of_year",
-                        "doy",
-                        "week_of_year",
-                        "week",
-                        "year_of_week",
-                        "isoyear")
-                .forEach((name, field) -> functions.define(
-                        name,
-                        1,
-                        1,
-                        arguments ->
-                                extractField(field, arguments.getSessionZone().toLocalTime(arguments.getTime(0)))));
+        functions.define(
+                "extract",
+                "'year', time",
+                "A field as a `DECIMAL`, as `EXTRACT(year FROM time)`; also of an interval",
+                TimeFields::bindExtract);
+        functions.define(
+                "date_part",
+                "'year', time",
+                "As `extract`, but a `DOUBLE`",
+                arguments -> cast(bindExtract(arguments), DOUBLE));
+        functions.define(
+                "date_trunc",
+                "'day', time [, 'UTC']",
+                "Rounded down to a unit, in a zone; also an interval",
+                TimeFields::bindTruncation);
+        functions.define(
+                "day_of_week day_of_month day_of_year week_of_year year_of_week",
+                "time",
+                "Trino's names of the fields `isodow`, `day`, `doy`, `week` and `isoyear`",
+                arguments -> extractField(
+                        switch (arguments.functionName()) {
+                            case "day_of_week" -> "isodow";
+                            case "day_of_month" -> "day";
+                            case "day_of_year" -> "doy";
+                            case "week_of_year" -> "week";
+                            default -> "isoyear";
+                        },
+                        arguments.getSessionZone().toLocalTime(arguments.getTime(0))));
         functions.define(
                 "year quarter month week day hour minute second",
-                1,
-                1,
+                "time",
+                "That field as a `BIGINT`",
                 arguments -> extractField(
                         arguments.functionName(), arguments.getSessionZone().toLocalTime(arguments.getTime(0))));
     }

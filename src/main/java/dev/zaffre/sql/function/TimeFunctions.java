@@ -19,6 +19,7 @@ import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.function.FunctionDescriptor.Volatility;
 import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Types;
 import java.time.LocalDate;
@@ -37,32 +38,49 @@ final class TimeFunctions {
     static void defineAll(Functions functions) {
         functions.define(
                 "now current_timestamp transaction_timestamp",
-                0,
-                1,
+                "[3]",
+                Volatility.STABLE,
+                "The start of the transaction, with that many decimal places",
                 arguments -> readClock(arguments, Type.TIMESTAMPTZ));
-        functions.define("localtimestamp", 0, 1, arguments -> readClock(arguments, Type.TIMESTAMP));
-        functions.define("current_date", 0, 0, arguments -> readClock(arguments, Type.DATE));
         functions.define(
-                "statement_timestamp", 0, 0, arguments -> arguments.coercions().readStatementTime());
-        functions.define("timezone", 2, 2, TimeFunctions::bindZoneConversion);
-        functions.define("localtime", 0, 0, arguments -> readClock(arguments, Type.TIME));
+                "localtimestamp",
+                "[3]",
+                Volatility.STABLE,
+                "That as a `TIMESTAMP`",
+                arguments -> readClock(arguments, Type.TIMESTAMP));
+        functions.define(
+                "current_date",
+                "",
+                Volatility.STABLE,
+                "That as a `DATE`",
+                arguments -> readClock(arguments, Type.DATE));
+        functions.define(
+                "statement_timestamp",
+                "",
+                Volatility.STABLE,
+                "The start of the statement",
+                arguments -> arguments.coercions().readStatementTime());
+        functions.define("timezone", "text, time", "As `time AT TIME ZONE text`", TimeFunctions::bindZoneConversion);
+        functions.define(
+                "localtime", "", Volatility.STABLE, "That as a `TIME`", arguments -> readClock(arguments, Type.TIME));
         functions.define(
                 "from_unixtime",
-                1,
-                1,
+                "number",
+                "The `TIMESTAMP` of seconds since 1970",
                 arguments -> arguments.getSessionZone().toLocalTime(bindEpochSeconds(arguments)));
         functions.define(
                 "to_unixtime",
-                1,
-                1,
+                "time",
+                "The seconds since 1970",
                 arguments -> Functions.bind(new Arguments(
                         "date_part",
                         List.of(
                                 toLiteral("epoch"),
                                 arguments.getSessionZone().convert(arguments.getTime(0), Type.TIMESTAMPTZ)),
                         arguments.coercions())));
-        functions.define("last_day_of_month last_day", 1, 1, TimeFunctions::bindLastDay);
-        functions.define("date_format", 2, 2, arguments -> {
+        functions.define(
+                "last_day_of_month last_day", "time", "The last date of its month", TimeFunctions::bindLastDay);
+        functions.define("date_format", "time, '%Y-%m'", "Its text in a format of Trino", arguments -> {
             Expression time = arguments.getTime(0);
             return arguments.bindWithText(
                     1,
@@ -71,7 +89,7 @@ final class TimeFunctions {
                     format -> TimeFormats.bindFormat(
                             time, arguments.getSessionZone(), TimeFormats.translateSpecifiers(format)));
         });
-        functions.define("to_char", 2, 2, arguments -> {
+        functions.define("to_char", "time, 'YYYY'", "Its text in a format; also of a number", arguments -> {
             if (Types.isNumeric(arguments.get(0).type())) {
                 Expression text = cast(arguments.get(0), VARCHAR);
                 Expression format = arguments.coerce(1, VARCHAR);
@@ -90,21 +108,45 @@ final class TimeFunctions {
         });
         functions.define(
                 "to_timestamp",
-                1,
-                2,
+                "text [, 'YYYY']",
+                "The instant of a text in a format, or of seconds since 1970",
                 arguments -> arguments.size() == 1
                         ? bindEpochSeconds(arguments)
                         : arguments.getSessionZone().convert(TimeParser.bind(arguments), Type.TIMESTAMPTZ));
-        functions.define("to_date", 2, 2, arguments -> cast(TimeParser.bind(arguments), Type.DATE));
-        functions.define("make_date", 3, 3, TimeFunctions::bindMakeDate);
-        functions.define("date", 1, 1, TimeFunctions::bindDate);
-        functions.define("date_add", 3, 3, TimeFunctions::bindAddition);
-        functions.define("date_diff", 3, 3, TimeFunctions::bindDifference);
-        functions.define("age", 1, 2, TimeFunctions::bindAge);
-        functions.define("make_interval", 0, 7, TimeFunctions::bindMakeInterval);
-        functions.defineFixed("justify_hours", ScalarFunction.JUSTIFY_HOURS, Type.INTERVAL, Type.INTERVAL);
-        functions.defineFixed("justify_days", ScalarFunction.JUSTIFY_DAYS, Type.INTERVAL, Type.INTERVAL);
-        functions.define("justify_interval", 1, 1, arguments -> {
+        functions.define(
+                "to_date",
+                "text, 'YYYY'",
+                "The date of a text in a format",
+                arguments -> cast(TimeParser.bind(arguments), Type.DATE));
+        functions.define(
+                "make_date",
+                "integer, integer, integer",
+                "The date of a year, a month and a day",
+                TimeFunctions::bindMakeDate);
+        functions.define("date", "time", "Its date", TimeFunctions::bindDate);
+        functions.define(
+                "date_add", "'day', integer, time", "That many units later, as in Trino", TimeFunctions::bindAddition);
+        functions.define(
+                "date_diff",
+                "'day', time, time",
+                "The whole units from the first to the second, as in Trino",
+                TimeFunctions::bindDifference);
+        functions.define(
+                "age",
+                "time [, time]",
+                Volatility.STABLE,
+                "The first minus the second, with months; alone, today minus it",
+                TimeFunctions::bindAge);
+        functions.define(
+                "make_interval",
+                "[integer, integer, integer, integer, integer, integer, number]",
+                "From years, months, weeks, days, hours, minutes and seconds, by position",
+                TimeFunctions::bindMakeInterval);
+        functions.defineFixed(
+                "justify_hours", "interval", "With 24 hours as a day", ScalarFunction.JUSTIFY_HOURS, Type.INTERVAL);
+        functions.defineFixed(
+                "justify_days", "interval", "With 30 days as a month", ScalarFunction.JUSTIFY_DAYS, Type.INTERVAL);
+        functions.define("justify_interval", "interval", "With both", arguments -> {
             Expression length = ComparisonKeys.toKey(arguments.coerce(0, Type.INTERVAL));
             return call(
                     ScalarFunction.JUSTIFY_DAYS,

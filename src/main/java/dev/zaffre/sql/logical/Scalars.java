@@ -2,7 +2,6 @@ package dev.zaffre.sql.logical;
 
 import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.plan.Expressions.splitConjuncts;
-import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createSizeError;
 
 import com.google.common.collect.Lists;
@@ -17,10 +16,8 @@ import dev.zaffre.plan.Expression.Untyped;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** Builds simplified expressions from operands of the right types, and inspects expressions. */
@@ -31,18 +28,6 @@ public final class Scalars {
 
     private static final int MAX_CALL_COUNT = 50_000;
     private static final int MAX_DEPTH = 300;
-    private static final Set<ScalarFunction> INFALLIBLE_FUNCTIONS = Set.copyOf(concatenate(
-            EnumSet.range(ScalarFunction.AND, ScalarFunction.LEAST),
-            List.of(
-                    ScalarFunction.CONCAT,
-                    ScalarFunction.LENGTH,
-                    ScalarFunction.UPPER,
-                    ScalarFunction.LOWER,
-                    ScalarFunction.STARTS_WITH,
-                    ScalarFunction.ENDS_WITH,
-                    ScalarFunction.UNIFORM_HASH,
-                    ScalarFunction.INTERVAL_LENGTH,
-                    ScalarFunction.EXTRACT)));
 
     private Scalars() {}
 
@@ -323,7 +308,7 @@ public final class Scalars {
             case LIKE -> hasValidPattern(call);
             case APPLY -> true;
             case TO_LOCAL_TIME, FROM_LOCAL_TIME -> call.arguments().get(1) instanceof Literal;
-            default -> INFALLIBLE_FUNCTIONS.contains(call.function());
+            default -> call.function().isInfallible();
         };
         return !isInfallible || call.arguments().stream().anyMatch(Scalars::canFail);
     }
