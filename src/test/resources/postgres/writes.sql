@@ -230,3 +230,74 @@ c: DISCARD TEMP
 c: SET search_path = pg_temp
 c: CREATE TABLE scratch AS SELECT 3 AS id
 c: SELECT * FROM pg_temp.scratch
+
+-- Chained transactions
+CREATE TABLE chained (id int)
+d: COMMIT AND CHAIN
+d: BEGIN; INSERT INTO chained VALUES (1); COMMIT AND CHAIN
+d: INSERT INTO chained VALUES (2)
+TABLE chained
+d: ROLLBACK AND CHAIN
+d: INSERT INTO chained VALUES (3)
+d: SELECT 1 / 0
+d: COMMIT AND CHAIN
+d: SET TRANSACTION READ ONLY; COMMIT AND CHAIN
+d: INSERT INTO chained VALUES (4)
+d: ROLLBACK AND NO CHAIN
+d: TABLE chained
+
+-- DISCARD TEMP in a transaction block
+d: CREATE TEMP TABLE chained AS SELECT 10 AS id
+d: BEGIN; INSERT INTO chained VALUES (11); SAVEPOINT s; DISCARD TEMP
+d: TABLE chained
+d: CREATE TEMP TABLE chained AS SELECT 12 AS id
+d: TABLE chained
+d: ROLLBACK TO s
+d: TABLE chained
+d: DISCARD TEMP; ROLLBACK
+d: TABLE chained
+d: BEGIN; INSERT INTO chained VALUES (13); DISCARD TEMP; INSERT INTO chained VALUES (5); CREATE TEMP TABLE kept AS SELECT 14 AS id; COMMIT
+d: TABLE chained
+d: TABLE kept
+e: BEGIN; CREATE TEMP TABLE chained AS SELECT 15 AS id; DISCARD TEMP; COMMIT
+e: TABLE chained
+e: BEGIN; CREATE TEMP TABLE chained AS SELECT 16 AS id; SAVEPOINT s; DISCARD TEMP; ROLLBACK TO s; COMMIT
+e: TABLE chained
+
+-- Timeouts are whole milliseconds
+d: SET lock_timeout = '1.5s'; SET statement_timeout = '100us'; SET idle_in_transaction_session_timeout = 120000
+d: SELECT name, setting::int, unit, vartype FROM pg_settings WHERE name IN ('lock_timeout', 'statement_timeout', 'idle_in_transaction_session_timeout')
+d: SELECT current_setting('lock_timeout'), current_setting('statement_timeout'), current_setting('idle_in_transaction_session_timeout')
+d: SET lock_timeout = '.s'
+
+-- Spaces beyond the length of a column
+CREATE TABLE padded (id int, code varchar(3))
+INSERT INTO padded VALUES (1, 'ab   '), (2, 'äöü '), (3, 'a '), (4, NULL)
+INSERT INTO padded VALUES (5, 'abcd ')
+INSERT INTO padded SELECT id + 10, code || '     ' FROM padded
+UPDATE padded SET code = 'x     ' WHERE id = 4
+MERGE INTO padded USING (VALUES (3), (6)) s(k) ON id = k WHEN MATCHED THEN UPDATE SET code = 'yy  ' WHEN NOT MATCHED THEN INSERT VALUES (k, '    ')
+SELECT id, '<' || code || '>' FROM padded
+
+-- A subquery for a list of columns
+CREATE TABLE extremes (id int, low numeric, high int)
+INSERT INTO extremes VALUES (1, 0, 0), (2, 0, 0), (99, 0, 0)
+UPDATE extremes t SET (low, high) = (SELECT min(p.id), max(p.id) FROM padded p WHERE p.id % 10 = t.id)
+TABLE extremes
+UPDATE extremes t SET (high, low) = (SELECT id, id + t.high FROM padded WHERE id = t.id), id = id + 1
+TABLE extremes
+UPDATE extremes SET (low, high) = (SELECT id, id FROM padded)
+UPDATE extremes SET (low, high) = (SELECT 1)
+UPDATE extremes SET (low, high) = (SELECT 1, 2, 3)
+UPDATE extremes SET (low, high) = (SELECT n, n FROM (SELECT (random() * 1000000)::int AS n) r)
+SELECT count(*) FROM extremes WHERE low = high
+UPDATE extremes t SET (low, high) = (SELECT id, id FROM padded WHERE id > t.id ORDER BY random() LIMIT 1)
+SELECT count(*) FROM extremes WHERE low IS NOT DISTINCT FROM high
+MERGE INTO extremes t USING (VALUES (2)) s(k) ON id = k WHEN MATCHED THEN UPDATE SET (low, high) = (SELECT k + 1, k + 2)
+SELECT * FROM extremes WHERE id = 2
+DROP TABLE extremes
+
+-- The relative literals of a view denote its creation
+CREATE VIEW created AS SELECT 'now'::timestamptz AS at, 'now'::text::timestamptz AS read_at, now() AS called_at
+CREATE TABLE first_read AS TABLE created
+SELECT a.at = b.at, a.read_at = b.read_at, a.called_at = b.called_at FROM created a, first_read b

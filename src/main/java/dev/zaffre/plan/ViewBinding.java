@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +18,20 @@ import org.jspecify.annotations.Nullable;
  * @param keysByName the key of the relation that each name denoted, by the quoted name. It follows a rename
  * @param columnsByName the columns that each of those relations had, which are the only ones that the query can see
  * @param literalZone the id of the zone of TIMESTAMPTZ literals; absent if that is the reader's
+ * @param literalTime the instant of {@code 'now'} and the like, in ISO form; absent if that is the reader's. It needs cluster version 12
  */
 public record ViewBinding(
         Map<String, String> keysByName,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Column>> columnsByName,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String literalZone) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String literalZone,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String literalTime) {
     public ViewBinding {
         keysByName = Map.copyOf(keysByName);
         columnsByName = Map.copyOf(requireNonNullElse(columnsByName, Map.of()));
     }
 
     public ViewBinding(Map<String, String> keysByName) {
-        this(keysByName, Map.of(), null);
+        this(keysByName, Map.of(), null, null);
     }
 
     /** Returns the columns of {@code table} for {@link #columnsByName}. One without a SQL type counts as VARBINARY. */
@@ -39,11 +42,18 @@ public record ViewBinding(
     }
 
     public ViewBinding withColumns(Map<String, List<Column>> newColumnsByName) {
-        return new ViewBinding(keysByName, newColumnsByName, literalZone);
+        return new ViewBinding(keysByName, newColumnsByName, literalZone, literalTime);
+    }
+
+    public ViewBinding withLiteralTime(Instant time) {
+        return new ViewBinding(keysByName, columnsByName, literalZone, time.toString());
     }
 
     ViewBinding renameRelation(String oldKey, String newKey) {
         return new ViewBinding(
-                Maps.transformValues(keysByName, key -> key.equals(oldKey) ? newKey : key), columnsByName, literalZone);
+                Maps.transformValues(keysByName, key -> key.equals(oldKey) ? newKey : key),
+                columnsByName,
+                literalZone,
+                literalTime);
     }
 }

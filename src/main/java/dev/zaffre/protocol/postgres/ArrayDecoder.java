@@ -64,6 +64,11 @@ final class ArrayDecoder {
                 || (dimensionCount == 1 && input.getInt(2 * Integer.BYTES) == elementType.getOid()));
         int elementCount = dimensionCount == 0 ? 0 : input.getInt(3 * Integer.BYTES);
         checkValueCount(elementCount);
+        if (elementCount > 0 && input.getInt(4 * Integer.BYTES) != 1) {
+            throw new PostgresException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "An array parameter has the lower bound " + input.getInt(4 * Integer.BYTES) + ", expected 1");
+        }
         input.position((3 + 2 * dimensionCount) * Integer.BYTES);
         List<@Nullable ByteBuffer> elements = new ArrayList<>();
         while (elements.size() < elementCount) {

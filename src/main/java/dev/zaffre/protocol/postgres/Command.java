@@ -120,7 +120,7 @@ sealed interface Command {
             WriteStatement.@Nullable Insert mergeableInsert)
             implements Command {
         static final Write COMMIT = new Write(
-                new QueryText("COMMIT", 0, new SessionStatement.Commit()),
+                new QueryText("COMMIT", 0, new SessionStatement.Commit(/* isChained= */ false)),
                 "COMMIT",
                 "COMMIT",
                 false,

@@ -112,9 +112,14 @@ final class CommandExecutor {
                         isLastStatement,
                         rowCount -> writer.writeCommandComplete(
                                 write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag()));
-            case SessionCommand(Commit _)
-            when transaction.getStatus() != TransactionStatus.FAILED ->
-                commitTransaction(() -> writer.writeCommandComplete("COMMIT"));
+            case SessionCommand(Commit commit)
+            when transaction.getStatus() != TransactionStatus.FAILED -> {
+                Runnable beginNext = transaction.prepareChain(commit.isChained());
+                commitTransaction(() -> {
+                    beginNext.run();
+                    writer.writeCommandComplete("COMMIT");
+                });
+            }
             case SessionCommand(Fetch fetch) -> executeFetch(portal, fetch, maxRowCount);
             case Copy copy -> {
                 portal.startQuery(runner);
@@ -139,7 +144,8 @@ final class CommandExecutor {
     private void executeSessionStatement(SessionStatement statement) {
         switch (statement) {
             case Begin begin -> transaction.beginBlock(begin.modes());
-            case Commit _, Rollback _ -> transaction.endTransaction(/* isCommitted= */ false);
+            case Commit commit -> transaction.rollBack(commit.isChained());
+            case Rollback rollback -> transaction.rollBack(rollback.isChained());
             case Savepoint savepoint -> transaction.addSavepoint(savepoint.name());
             case ReleaseSavepoint release -> transaction.releaseSavepoint(release.name());
             case RollbackToSavepoint rollback -> transaction.rollBackToSavepoint(rollback.name());
@@ -156,6 +162,7 @@ final class CommandExecutor {
                         .ifPresentOrElse(objects::removeStatement, objects::removeAllStatements);
             case SessionStatement.DiscardTemp _ -> transaction.discardTemporaryRelations();
             case DiscardAll _ -> {
+                transaction.checkDiscardAll();
                 transaction.discardTemporaryRelations();
                 objects.closePortals(_ -> true);
                 objects.removeAllStatements();
@@ -258,9 +265,14 @@ final class CommandExecutor {
         steps.addStep(() -> portal.getResult().readUpdateCount(rowCountConsumer));
     }
 
+    /** As in PostgreSQL, a portal that reaches its row limit is suspended even if no row remains. */
     private void executeSelect(Portal portal, long maxRowCount) {
         ResultCursor result = portal.getResult();
-        sendRows(portal, result, maxRowCount, rowCount -> completeOrSuspend(result.isFinished(), "SELECT " + rowCount));
+        sendRows(
+                portal,
+                result,
+                maxRowCount,
+                rowCount -> completeOrSuspend(rowCount < maxRowCount, "SELECT " + rowCount));
     }
 
     private void executeFetch(Portal portal, Fetch fetch, long maxRowCount) {

@@ -98,6 +98,15 @@ final class PreparedStatement {
         });
     }
 
+    /** Adds the step that fails if a query or a change of rows names an unknown table. As in PostgreSQL, no other statement is checked. */
+    void checkRelations(QueryRunner runner) {
+        if (command instanceof Command.Select
+                || (command instanceof Command.Write write
+                        && write.commandName().matches("INSERT|UPDATE|DELETE|MERGE"))) {
+            runner.checkRelations(command.findQuery().orElseThrow(), addDeclaredTypes(createNulls(declaredOids)));
+        }
+    }
+
     /** Passes a list for each array. A text value without a type stays a string, which takes the type of its context. */
     void decodeValues(
             List<? extends @Nullable ByteBuffer> encodedValues,

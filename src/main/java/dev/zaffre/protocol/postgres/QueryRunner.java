@@ -3,6 +3,7 @@ package dev.zaffre.protocol.postgres;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.SqlState;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.query.QueryCatalog;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -109,6 +111,24 @@ final class QueryRunner {
     void describeQuery(QueryText query, List<@Nullable Object> values, Consumer<StatementDescription> consumer) {
         SqlStatement statement = bindValues(query, values, getZone());
         runPlanning(query.sql(), () -> catalog.describeStatement(user, statement), consumer);
+    }
+
+    /** Any other error than an unknown table may depend on the values, and is left to the execution. */
+    void checkRelations(QueryText query, List<@Nullable Object> values) {
+        SqlStatement statement = bindValues(query, values, getZone());
+        runPlanning(
+                query.sql(),
+                () -> {
+                    try {
+                        return Optional.of(catalog.describeStatement(user, statement));
+                    } catch (ZaffreException e) {
+                        if (e.getSqlState() == SqlState.UNDEFINED_TABLE) {
+                            throw e;
+                        }
+                        return Optional.empty();
+                    }
+                },
+                _ -> {});
     }
 
     void bindUpload(QueryText query, Consumer<UploadTarget> consumer) {

@@ -275,11 +275,16 @@ final class Session implements AutoCloseable {
         }
         transaction.checkAllowed(commands.getFirst());
         transaction.prepareCommand(commands.getFirst());
-        objects.addStatement(
-                parse.statementName(),
-                new PreparedStatement(
-                        commands.getFirst(), parse.parameterOids(), parse.sql().remaining(), runner.getZone()));
-        writer.writeSignal(Signal.PARSE_COMPLETE);
+        PreparedStatement statement = new PreparedStatement(
+                commands.getFirst(), parse.parameterOids(), parse.sql().remaining(), runner.getZone());
+        // The unnamed statement is bound next, which reports the same error without a second planning.
+        if (!parse.statementName().isEmpty()) {
+            statement.checkRelations(runner);
+        }
+        steps.addStep(() -> {
+            objects.addStatement(parse.statementName(), statement);
+            writer.writeSignal(Signal.PARSE_COMPLETE);
+        });
     }
 
     private void bindPortal(Bind bind) {

@@ -15,7 +15,12 @@ import java.util.List;
 final class Transaction {
     private static final int MAX_SAVEPOINT_COUNT = 10_000;
 
-    private record Savepoint(String name, SessionParameters.Snapshot values, int operationCount, long cursorNumber) {}
+    private record Savepoint(
+            String name,
+            SessionParameters.Snapshot values,
+            int operationCount,
+            long cursorNumber,
+            boolean followsDiscard) {}
 
     /** {@code count} consecutive equal savepoints, as a driver sets before each statement. */
     private record SavepointRun(Savepoint savepoint, long count) {}
@@ -25,6 +30,7 @@ final class Transaction {
     private final WriteTransaction writes;
     private final List<SavepointRun> savepoints = new ArrayList<>();
     private TransactionStatus status = TransactionStatus.IDLE;
+    private boolean hasDiscardedTables;
 
     Transaction(SessionObjects objects, SessionParameters parameters, WriteTransaction writes) {
         this.writes = writes;
@@ -74,12 +80,40 @@ final class Transaction {
         writes.setCommitsNextStatement(true);
     }
 
+    /** The tables stay hidden until the transaction ends. A rollback can restore one set of them. */
     void discardTemporaryRelations() {
+        if (writes.findTemporarySchema() == null) {
+            return;
+        }
+        if (hasDiscardedTables && (status != TransactionStatus.IDLE || hasWrites())) {
+            throw new PostgresException(
+                    SqlState.ACTIVE_TRANSACTION, "DISCARD cannot drop temporary tables twice in one transaction");
+        }
+        hasDiscardedTables = true;
+        writes.discardTemporarySchema();
+    }
+
+    void checkDiscardAll() {
         if (writes.findTemporarySchema() != null && (status != TransactionStatus.IDLE || hasWrites())) {
             throw new PostgresException(
-                    SqlState.ACTIVE_TRANSACTION, "DISCARD cannot drop temporary tables inside a transaction block");
+                    SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot drop temporary tables inside a transaction block");
         }
-        writes.discardTemporarySchema();
+    }
+
+    /** Returns the action that follows the end of this transaction. If it {@code isChained}, that begins one with the same modes. */
+    Runnable prepareChain(boolean isChained) {
+        if (!isChained) {
+            return () -> {};
+        }
+        requireBlock("AND CHAIN");
+        TransactionMode mode = parameters.isReadOnly() ? TransactionMode.READ_ONLY : TransactionMode.READ_WRITE;
+        return () -> beginBlock(List.of(mode));
+    }
+
+    void rollBack(boolean isChained) {
+        Runnable beginNext = prepareChain(isChained);
+        endTransaction(/* isCommitted= */ false);
+        beginNext.run();
     }
 
     void requireBlock(String subject) {
@@ -115,7 +149,11 @@ final class Transaction {
     void addSavepoint(String name) {
         requireBlock("A savepoint");
         Savepoint savepoint = new Savepoint(
-                name, parameters.getSnapshot(), writes.getOperationCount(), objects.getLastCursorNumber());
+                name,
+                parameters.getSnapshot(),
+                writes.getOperationCount(),
+                objects.getLastCursorNumber(),
+                hasDiscardedTables);
         long count = 1;
         if (!savepoints.isEmpty() && savepoints.getLast().savepoint().equals(savepoint)) {
             count += savepoints.removeLast().count();
@@ -141,6 +179,9 @@ final class Transaction {
         objects.closeCursorsAfter(savepoint.cursorNumber());
         parameters.restoreSnapshot(savepoint.values());
         writes.rollBackTo(savepoint.operationCount());
+        if (!savepoint.followsDiscard()) {
+            finishDiscard(/* isCommitted= */ false);
+        }
         status = TransactionStatus.ACTIVE;
     }
 
@@ -166,11 +207,16 @@ final class Transaction {
     /** The writes of a transaction that {@code isCommitted} are committed already. */
     void endTransaction(boolean isCommitted) {
         writes.rollBack();
-        writes.finishDiscard(isCommitted);
+        finishDiscard(isCommitted);
         status = TransactionStatus.IDLE;
         savepoints.clear();
         objects.closePortals(portal -> !portal.retainAfterTransaction(isCommitted));
         parameters.endTransaction(isCommitted);
+    }
+
+    private void finishDiscard(boolean isCommitted) {
+        hasDiscardedTables = false;
+        writes.finishDiscard(isCommitted);
     }
 
     private void removeSavepointsAfter(String name) {

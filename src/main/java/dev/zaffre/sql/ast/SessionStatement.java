@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SessionStatement extends Statement {
     record Begin(List<TransactionMode> modes) implements SessionStatement {}
 
-    record Commit() implements SessionStatement {}
+    /** If it {@code isChained}, the next transaction starts at once, with the same modes. So it does after a {@link Rollback}. */
+    record Commit(boolean isChained) implements SessionStatement {}
 
-    record Rollback() implements SessionStatement {}
+    record Rollback(boolean isChained) implements SessionStatement {}
 
     record Savepoint(String name) implements SessionStatement {}
 

@@ -31,6 +31,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.view.ViewRelations;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -193,8 +194,10 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         Query query = context.derivedQueries.computeIfAbsent(
                 reference, _ -> (Query) Parser.parseStatement(view.queryText()).syntax());
         String literalZone = view.binding().literalZone();
-        QueryResult result = context.functions.withLiteralZone(
+        String literalTime = view.binding().literalTime();
+        QueryResult result = context.functions.withLiteralContext(
                 literalZone == null ? context.zone : ZoneId.of(literalZone),
+                literalTime == null ? null : Instant.parse(literalTime),
                 () -> context.relations.bindInside(
                         view.binding(), () -> new QueryBinder(context).bind(query, Scope.createRoot())));
         List<String> sourceNames = Lists.transform(view.columns(), PlainView.ViewColumn::sourceName);

@@ -37,7 +37,8 @@ public final class RelationUses {
         return new ViewBinding(
                 keysByName,
                 Maps.transformValues(tablesByName, ViewBinding::listColumns),
-                literalZone == null ? null : literalZone.getId());
+                literalZone == null ? null : literalZone.getId(),
+                null);
     }
 
     /** Returns the stored tables on whose rows the result depends. */

@@ -16,6 +16,7 @@ import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.IdentityHashMap;
@@ -41,6 +42,7 @@ final class Coercions {
     private final IdentityHashMap<Expression, Untyped> sentTexts = new IdentityHashMap<>(0);
 
     private ZoneId literalZone;
+    private @Nullable Instant literalTime;
     private boolean hasReadClock;
     private boolean parsesUuids;
 
@@ -72,13 +74,16 @@ final class Coercions {
         return session.zone();
     }
 
-    <T> T withLiteralZone(ZoneId innerZone, Supplier<T> binding) {
+    <T> T withLiteralContext(ZoneId innerZone, @Nullable Instant innerTime, Supplier<T> binding) {
+        Instant outerTime = literalTime;
+        literalTime = innerTime;
         ZoneId outerZone = literalZone;
         literalZone = innerZone;
         try {
             return binding.get();
         } finally {
             literalZone = outerZone;
+            literalTime = outerTime;
         }
     }
 
@@ -285,8 +290,10 @@ final class Coercions {
         Literal text = resolve(value, type);
         boolean hasInstants = (type.isArray() ? type.getElementType() : type).equals(Type.TIMESTAMPTZ);
         Zone textZone = hasInstants && value instanceof Untyped && !isParameter(value) ? Zone.of(literalZone) : zone;
-        Literal source = Types.isTemporal(type) ? replaceRelativeTime(text) : text;
-        if ((source.equals(text) ? textZone : zone).convert(source, type) instanceof Literal parsed) {
+        Instant fixedTime = value instanceof Untyped ? literalTime : null;
+        Literal source = Types.isTemporal(type) ? replaceRelativeTime(text, fixedTime) : text;
+        Zone clockZone = fixedTime == null ? zone : Zone.of(literalZone);
+        if ((source.equals(text) ? textZone : clockZone).convert(source, type) instanceof Literal parsed) {
             return parsed;
         }
         throw createSyntaxError(text, type);
@@ -297,16 +304,20 @@ final class Coercions {
     }
 
     /** Returns the value of {@code now}, {@code today} and the like, and any other {@code text} unchanged. */
-    private Literal replaceRelativeTime(Literal text) {
+    private Literal replaceRelativeTime(Literal text, @Nullable Instant fixedTime) {
         String word = String.valueOf(text.text()).strip().toLowerCase(Locale.ROOT);
         Integer dayOffset = DAY_OFFSETS_BY_WORD.get(word);
-        if (dayOffset == null) {
-            return word.equals("now") ? readTransactionTime() : text;
+        if (dayOffset == null && !word.equals("now")) {
+            return text;
         }
-        hasReadClock = true;
-        return Literal.of(
-                Type.DATE,
-                LocalDate.ofInstant(session.transactionTime(), session.zone()).plusDays(dayOffset));
+        hasReadClock |= fixedTime == null;
+        Instant time = Objects.requireNonNullElse(fixedTime, session.transactionTime());
+        return dayOffset == null
+                ? Literal.of(Type.TIMESTAMPTZ, time)
+                : Literal.of(
+                        Type.DATE,
+                        LocalDate.ofInstant(time, fixedTime == null ? session.zone() : literalZone)
+                                .plusDays(dayOffset));
     }
 
     private Type reduceTypes(List<Expression> values, Function<Expression, Type> typeFinder) {

@@ -8,11 +8,13 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.Scalars;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the operators, functions and casts of one statement to expressions of the engine, by PostgreSQL's type rules. An operand may be
@@ -32,9 +34,9 @@ public final class FunctionBinder {
         operators = new Operators(coercions);
     }
 
-    /** Runs {@code binding}, which reads the TIMESTAMPTZ literals without an offset in {@code zone}. */
-    public <T> T withLiteralZone(ZoneId zone, Supplier<T> binding) {
-        return coercions.withLiteralZone(zone, binding);
+    /** Runs {@code binding}, which reads the TIMESTAMPTZ literals without an offset in {@code zone}, and {@code 'now'} as {@code time} if there is one. */
+    public <T> T withLiteralContext(ZoneId zone, @Nullable Instant time, Supplier<T> binding) {
+        return coercions.withLiteralContext(zone, time, binding);
     }
 
     public static boolean isFunction(String name) {

@@ -85,6 +85,10 @@ final class StringFunctions {
                 "ends_with", "text, text", "Whether it has the suffix", ScalarFunction.ENDS_WITH, BOOLEAN);
         functions.defineFixed("ascii", "text", "The first code point", ScalarFunction.ASCII, INTEGER);
         functions.defineFixed("chr", "integer", "The character of a code point", ScalarFunction.CHR, VARCHAR);
+        defineParts(functions);
+    }
+
+    private static void defineParts(Functions functions) {
         functions.define("position", "text, text", "As `position(part IN text)`", arguments -> {
             Type type = chooseStringType(arguments);
             return call(ScalarFunction.POSITION, INTEGER, arguments.coerce(1, type), arguments.coerce(0, type));
@@ -137,6 +141,10 @@ final class StringFunctions {
                 "text, any...",
                 "As `concat`, with a separator",
                 StringFunctions::bindSeparatedConcatenation);
+        definePatternFunctions(functions);
+    }
+
+    private static void definePatternFunctions(Functions functions) {
         functions.define(
                 "regexp_extract",
                 "text, 'a(.)' [, 0]",

@@ -118,6 +118,10 @@ final class TimeFunctions {
                 "text, 'YYYY'",
                 "The date of a text in a format",
                 arguments -> cast(TimeParser.bind(arguments), Type.DATE));
+        defineArithmetic(functions);
+    }
+
+    private static void defineArithmetic(Functions functions) {
         functions.define(
                 "make_date",
                 "integer, integer, integer",

@@ -55,8 +55,8 @@ final class SessionStatementParser {
                 tokens.acceptAnyOf("work", "transaction");
                 yield new Begin(parseTransactionModes());
             }
-            case "commit", "end" -> parseTransactionEnd(new Commit());
-            case "rollback", "abort" -> parseTransactionEnd(new Rollback());
+            case "commit", "end" -> parseTransactionEnd(/* isCommit= */ true);
+            case "rollback", "abort" -> parseTransactionEnd(/* isCommit= */ false);
             case "savepoint" -> new Savepoint(readSavepointName());
             case "release" -> new ReleaseSavepoint(parseSavepointName());
             case "set" -> parseSet();
@@ -84,14 +84,13 @@ final class SessionStatementParser {
         };
     }
 
-    private Statement parseTransactionEnd(Statement statement) {
+    private Statement parseTransactionEnd(boolean isCommit) {
         tokens.acceptAnyOf("work", "transaction");
-        if (statement instanceof Rollback && tokens.accept("to")) {
+        if (!isCommit && tokens.accept("to")) {
             return new RollbackToSavepoint(parseSavepointName());
         }
-        tokens.rejectUnsupported("and", "chain");
-        tokens.accept("and", "no", "chain");
-        return statement;
+        boolean isChained = !tokens.accept("and", "no", "chain") && tokens.accept("and", "chain");
+        return isCommit ? new Commit(isChained) : new Rollback(isChained);
     }
 
     private String parseSavepointName() {
@@ -157,7 +156,7 @@ final class SessionStatementParser {
         }
         if (tokens.accept("all")) {
             return Parser.parseStatement(
-                            "SELECT name, setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)")
+                            "SELECT name, concat(setting, CASE WHEN setting <> '0' THEN unit END) AS setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)")
                     .syntax();
         }
         String name = parseParameterName();

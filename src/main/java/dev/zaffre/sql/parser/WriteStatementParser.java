@@ -343,7 +343,7 @@ final class WriteStatementParser {
         }
         tokens.accept("row");
         if (queries.isAtQuery(1)) {
-            throw tokens.createUnsupportedError("A subquery for a list of columns");
+            return RowAssignments.splitSubquery(columns, queries.parseParenthesizedQuery());
         }
         List<SqlExpression> values = tokens.readParenthesizedList(expressions::parseExpressionOrDefault);
         if (values.size() != columns.size()) {

@@ -133,6 +133,10 @@ public enum SessionParameter {
         return key;
     }
 
+    boolean isTimeout() {
+        return valuePattern.pattern().equals(TimeoutSettings.VALUE_PATTERN);
+    }
+
     /** Returns the value in {@code settings}, or else the default. */
     public String getValue(Map<String, String> settings) {
         return settings.getOrDefault(key, defaultValue);
@@ -151,7 +155,7 @@ public enum SessionParameter {
             case DISABLED_OPTIMIZER_RULES ->
                 parseRules(value).stream().map(OptimizerRule::getName).collect(Collectors.joining(", "));
             case TIME_ZONE -> normalizeZone(value);
-            default -> value;
+            default -> isTimeout() ? TimeoutSettings.normalizeValue(value) : value;
         };
     }
 

@@ -129,7 +129,7 @@ record SystemRows(CatalogObjects objects) {
                                 .map(entry -> List.of(entry.getKey(), entry.getValue())));
             case "pg_settings" ->
                 relation.createTable(
-                        "name setting boot_val",
+                        "name setting boot_val unit vartype",
                         Stream.of(SessionParameter.values()).map(this::describeSetting));
             default -> new AccessRows(objects).createTable(relation);
         };
@@ -225,8 +225,17 @@ record SystemRows(CatalogObjects objects) {
     }
 
     private List<?> describeSetting(SessionParameter parameter) {
-        return List.of(
-                parameter.getKey(), parameter.getValue(objects.getSession().settings()), parameter.getValue(Map.of()));
+        Map<String, String> settings = objects.getSession().settings();
+        boolean isTimeout = parameter.isTimeout();
+        return Arrays.asList(
+                parameter.getKey(),
+                isTimeout
+                        ? String.valueOf(
+                                TimeoutSettings.getTimeout(parameter, settings).toMillis())
+                        : parameter.getValue(settings),
+                parameter.getValue(Map.of()),
+                isTimeout ? "ms" : null,
+                isTimeout ? "integer" : "string");
     }
 
     private List<?> describeTable(CatalogRelation table) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.SqlState;
 import dev.zaffre.plan.PlainView;
@@ -50,6 +51,9 @@ record DefinitionPlanner(TableResolver resolver) {
         BoundQuery bound = planner.bindQuery(create.query(), statement);
         ViewBinding binding =
                 bound.relations().createBinding(statement.session().literalZone());
+        if (bound.query().isVolatile() && resolver.catalog().supportsVersion(ClusterVersions.THIRD)) {
+            binding = binding.withLiteralTime(statement.session().transactionTime());
+        }
         RelationName name = resolver.resolveNewName(create.name(), create.isTemporary());
         if (!name.isTemporary()
                 && binding.keysByName().values().stream()

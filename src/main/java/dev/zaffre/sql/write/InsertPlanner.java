@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.ast.Query;
@@ -24,9 +25,11 @@ import java.util.List;
 final class InsertPlanner {
     private final WriteStatement.Insert insert;
     private final TableSchema table;
+    private final Catalog catalog;
 
     InsertPlanner(WriteStatement.Insert insert, TableResolver resolver) {
         this.insert = insert;
+        catalog = resolver.catalog();
         table = TargetColumns.resolveTable(resolver, insert.table());
         var _ = TargetColumns.select(
                 table, insert.columnNames(), 0, insert.table().position());
@@ -38,7 +41,9 @@ final class InsertPlanner {
         TargetColumns targets = selectTargets(query.columns().size());
         // Even a value of the column's own type may have been rounded, by an expression or by an earlier write.
         return new WritePlan.Insertion(
-                table.name(), targets.createRows(query, statement.session()).withConvertedColumns(targets.columns()));
+                table.name(),
+                targets.createRows(query, statement.session(), targets.readMaxLengths(catalog))
+                        .withConvertedColumns(targets.columns()));
     }
 
     /** Returns the query. In a list of VALUES, each value has the type of its column instead of one that all rows share. */

@@ -43,24 +43,29 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                     QueryPlan query = planner.planLogicalQuery(bound.query().query(), inputs);
                     Set<String> readNames = Set.copyOf(bound.query().relations().getStoredTableKeys());
                     return switch (bound.decision()) {
-                        case RowChangeBinder.ByFilter byFilter ->
-                            new WritePlan.FilteredUpdate(
+                        case RowChangeBinder.ByFilter byFilter -> {
+                            TargetColumns assigned = new TargetColumns(
+                                    table,
+                                    List.copyOf(((RowChangeBinder.Update) change)
+                                            .valuesByColumn()
+                                            .keySet()));
+                            yield new WritePlan.FilteredUpdate(
                                     table.name(),
                                     byFilter.filter(),
-                                    convertRows(query, TargetColumns.listStoredColumns(table.columns()))
-                                            .withConvertedColumns(List.copyOf(((RowChangeBinder.Update) change)
-                                                    .valuesByColumn()
-                                                    .keySet())),
+                                    convertRows(query, TargetColumns.listStoredColumns(table.columns()), assigned)
+                                            .withConvertedColumns(assigned.columns()),
                                     readNames,
                                     bound.writableKeys(),
                                     bound.isIncremental());
+                        }
                         case RowChangeBinder.ByRowId(List<Column> assignedColumns) ->
                             new WritePlan.RowIdChange(
                                     table.name(),
                                     assignedColumns,
                                     convertRows(
                                             query,
-                                            Relations.concatenate(EffectQueries.LEADING_COLUMNS, assignedColumns)),
+                                            Relations.concatenate(EffectQueries.LEADING_COLUMNS, assignedColumns),
+                                            new TargetColumns(table, assignedColumns)),
                                     readNames,
                                     bound.writableKeys(),
                                     bound.isIncremental());
@@ -77,8 +82,13 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                         resolveTargets(syntax), inputs, planner.inlinesWithQueries(), RowChangeBinder.Result::query));
     }
 
-    private WritePlan.NewRows convertRows(QueryPlan query, List<Column> columns) {
-        return new WritePlan.NewRows(query, TargetColumns.convertValues(query, columns, statement.session()));
+    private WritePlan.NewRows convertRows(QueryPlan query, List<Column> columns, TargetColumns assigned) {
+        return new WritePlan.NewRows(
+                query,
+                TargetColumns.cutExcessSpaces(
+                        columns,
+                        TargetColumns.convertValues(query, columns, statement.session()),
+                        assigned.readMaxLengths(resolver.catalog())));
     }
 
     private RowChange resolveTargets(WriteStatement syntax) {

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.write;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
@@ -8,8 +9,10 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
@@ -20,9 +23,11 @@ import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.function.TypeName;
+import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The {@code columns} of {@code table} that a statement assigns, in its order. A value converts to a column's type by an assignment cast. */
@@ -85,8 +90,8 @@ record TargetColumns(TableSchema table, List<Column> columns) {
     }
 
     /** Returns the rows of {@code query}, which has a value for each of {@link #columns}, with NULL in the table's other columns. */
-    WritePlan.NewRows createRows(QueryPlan query, Session session) {
-        List<Expression> values = convertValues(query, columns, session);
+    WritePlan.NewRows createRows(QueryPlan query, Session session, Map<Column, Integer> maxLengths) {
+        List<Expression> values = cutExcessSpaces(columns, convertValues(query, columns, session), maxLengths);
         return new WritePlan.NewRows(
                 query,
                 listStoredColumns(table.columns()).stream()
@@ -107,6 +112,43 @@ record TargetColumns(TableSchema table, List<Column> columns) {
                                 ? value
                                 : functions.coerce(functions.bindCast(value, toTypeName(type)), type))
                 .toList();
+    }
+
+    /** Returns the length of each of {@link #columns} that is a VARCHAR with one. */
+    Map<Column, Integer> readMaxLengths(Catalog catalog) {
+        return Map.copyOf(Maps.filterValues(
+                Maps.toMap(
+                        columns.stream()
+                                .filter(column -> column.type().equals(Type.VARCHAR))
+                                .toList(),
+                        column -> catalog.getColumnRules(table.name(), column.name())
+                                .maxLength()),
+                maxLength -> maxLength > 0));
+    }
+
+    /** Returns the {@code values} of {@code targets}. One that exceeds its length only by spaces loses those. */
+    static List<Expression> cutExcessSpaces(
+            List<Column> targets, List<Expression> values, Map<Column, Integer> maxLengths) {
+        return Streams.zip(targets.stream(), values.stream(), (target, value) -> {
+                    Integer maxLength = maxLengths.get(target);
+                    return maxLength == null ? value : cutExcessSpaces(value, maxLength);
+                })
+                .toList();
+    }
+
+    private static Expression cutExcessSpaces(Expression text, int maxLength) {
+        Expression space = Scalars.toLiteral(" ");
+        Expression limit = Scalars.toLiteral(maxLength);
+        Expression trimmed = Scalars.call(ScalarFunction.RIGHT_TRIM, Type.VARCHAR, text, space);
+        return Scalars.createCase(
+                Scalars.and(List.of(
+                        Scalars.createPredicate(ScalarFunction.ENDS_WITH, text, space),
+                        Scalars.createPredicate(
+                                ScalarFunction.LESS_THAN_OR_EQUAL,
+                                Scalars.call(ScalarFunction.LENGTH, Type.INTEGER, trimmed),
+                                limit))),
+                Scalars.call(ScalarFunction.LEFT, Type.VARCHAR, text, limit),
+                text);
     }
 
     /** No column has a default other than NULL. */

@@ -36,6 +36,7 @@ public final class Upload implements WritePlan {
     private final @Nullable UrlOptions url;
     private final boolean matchesByName;
     private final Session session;
+    private final Map<Column, Integer> maxLengths;
 
     Upload(WriteStatement.CopyFrom copy, TableResolver resolver, SqlStatement statement) {
         TableSchema table = TargetColumns.resolveTable(resolver, copy.table());
@@ -51,6 +52,7 @@ public final class Upload implements WritePlan {
                         .anyMatch(option ->
                                 option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));
         session = statement.session();
+        maxLengths = targets.readMaxLengths(resolver.catalog());
     }
 
     public String getTableName() {
@@ -121,7 +123,7 @@ public final class Upload implements WritePlan {
     /** {@code query} returns all columns of the file. Text converts to any type, and any other value as in INSERT. */
     public NewRows createRows(QueryPlan query) {
         if (!matchesByName) {
-            return targets.createRows(query, session);
+            return targets.createRows(query, session, maxLengths);
         }
         List<Column> columns = new ArrayList<>();
         for (Column source : query.columns()) {
@@ -142,6 +144,6 @@ public final class Upload implements WritePlan {
                         ErrorCode.INVALID_VALUE, "Column '" + source.name() + "': " + e.getMessage(), e);
             }
         }
-        return new TargetColumns(targets.table(), columns).createRows(query, session);
+        return new TargetColumns(targets.table(), columns).createRows(query, session, maxLengths);
     }
 }

@@ -1,8 +1,10 @@
 package dev.zaffre.storage.postgres;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.JavaValues;
@@ -23,7 +25,6 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.UUID;
 
@@ -32,7 +33,6 @@ public final class ParameterDecoder {
     /** It exceeds the digits of every NUMERIC, and of the exact value of every double, which asyncpg sends. */
     private static final int MAX_NUMERIC_LENGTH = 1_100;
 
-    private static final String HEX_PREFIX = "\\x";
     /** The special values of a binary numeric, which only a DOUBLE can represent. */
     private static final Map<Integer, Double> NON_FINITE_VALUES_BY_SIGN =
             Map.of(0xC000, Double.NaN, 0xD000, Double.POSITIVE_INFINITY, 0xF000, Double.NEGATIVE_INFINITY);
@@ -95,15 +95,13 @@ public final class ParameterDecoder {
                     // As a string, it equals both its 16 bytes and its 36 characters.
                     yield text;
                 }
-                checkArgument(text.startsWith(HEX_PREFIX) || !text.contains("\\"));
-                yield text.startsWith(HEX_PREFIX)
-                        ? HexFormat.of().parseHex(text, HEX_PREFIX.length(), text.length())
-                        : text.getBytes(UTF_8);
+                yield TextTypes.parseBytes(new String(text.getBytes(UTF_8), ISO_8859_1));
             }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> parseDateTime(type, text, zone);
             case INTERVAL -> Literal.of(Type.INTERVAL, IntervalParser.parse(text, "second"));
             case UUID -> Uuids.normalizeText(text);
-            case NAME, TEXT, BPCHAR, VARCHAR, OID, TIME, JSON, JSONB -> text;
+            case BPCHAR -> CharMatcher.is(' ').trimTrailingFrom(text);
+            case NAME, TEXT, VARCHAR, OID, TIME, JSON, JSONB -> text;
         };
     }
 
@@ -145,7 +143,8 @@ public final class ParameterDecoder {
             case FLOAT8 -> input.getDouble();
             case NUMERIC -> readNumeric(input);
             case BYTEA -> readRemainder(input);
-            case NAME, TEXT, BPCHAR, VARCHAR, JSON -> UserText.decodeUtf8(readRemainder(input), subject);
+            case BPCHAR -> CharMatcher.is(' ').trimTrailingFrom(UserText.decodeUtf8(readRemainder(input), subject));
+            case NAME, TEXT, VARCHAR, JSON -> UserText.decodeUtf8(readRemainder(input), subject);
             case JSONB -> {
                 checkArgument(input.get() == BinaryFormat.JSONB_VERSION);
                 yield UserText.decodeUtf8(readRemainder(input), subject);

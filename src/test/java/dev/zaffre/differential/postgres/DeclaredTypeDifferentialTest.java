@@ -47,6 +47,8 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             uuid    | TOKEN            | `SELECT (ARRAY[token] || ?)::text FROM sample WHERE id = 2`
             uuid    | TOKEN            | SELECT coalesce(t, token)::text FROM sample, (VALUES (?)) v(t) WHERE id = 2
             time    | 10:00            | SELECT ? < INTERVAL '11 hours'
+            bpchar  | `1  `            | SELECT id FROM sample WHERE id::text = ?
+            bytea   | ä\\\\\\001b        | SELECT ?::text
             jsonb   | [1.50]           | SELECT ? = '[1.5]'
             """)
     void aParameterKeepsItsDeclaredType(String type, String text, String sql) throws SQLException {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -245,6 +246,50 @@ class SessionLimitsTest {
 
             // An array without dimensions ends with the OID of its element type.
             assertThat(readBinaryRow(socket, null, /* isBinaryValue= */ true)).endsWith(0, 0, 0, 0, 0, 0, 0, 25);
+        }
+    }
+
+    @Test
+    void aPortalThatReachesItsRowLimitIsSuspendedEvenAtItsLastRow() throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "P", "\0VALUES (1), (2)\0\0\0");
+            sendMessage(socket, "B", new byte[8]);
+            sendMessage(socket, "E", "\0\0\0\0\2");
+            sendMessage(socket, "E", "\0\0\0\0\2");
+            sendMessage(socket, "S", "");
+
+            assertThat(readResponseTypes(socket)).isEqualTo("12DDsCZ");
+        }
+    }
+
+    @Test
+    void aNamedStatementOfAnUnknownTableIsRefusedAndKeepsNoName() throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "P", "s\0SELECT * FROM absent WHERE id = $1\0\0\0");
+            sendMessage(socket, "S", "");
+            assertThat(readResponseTypes(socket)).isEqualTo("EZ");
+
+            sendMessage(socket, "P", "s\0DROP TABLE absent\0\0\0");
+            sendMessage(socket, "S", "");
+            assertThat(readResponseTypes(socket)).isEqualTo("1Z");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 12DCZ", "0, 1EZ"})
+    void aBinaryArrayMustCountFromOne(int lowerBound, String expectedTypes) throws IOException {
+        try (Socket socket = openSession()) {
+            ByteArrayDataOutput bind = ByteStreams.newDataOutput();
+            bind.write("\0\0\0\1\0\1\0\1".getBytes(UTF_8));
+            // The value's size, the array's header with the OID of int4, and one element.
+            IntStream.of(28, 1, 0, 23, 1, lowerBound, 4, 7).forEach(bind::writeInt);
+            bind.writeShort(0);
+            sendMessage(socket, "P", "\0SELECT ($1::int[])[0]\0\0\0");
+            sendMessage(socket, "B", bind.toByteArray());
+            sendMessage(socket, "E", new byte[5]);
+            sendMessage(socket, "S", "");
+
+            assertThat(readResponseTypes(socket)).isEqualTo(expectedTypes);
         }
     }
 

@@ -43,7 +43,7 @@ final class ViewMigrationTest {
 
         sourcesByView.forEach((name, source) -> assertThat(
                         ColumnLists.resolveColumns(getState(), getView(name)).binding())
-                .isEqualTo(new ViewBinding(Map.of("\"source\"", source), Map.of("\"source\"", COLUMNS), null)));
+                .isEqualTo(new ViewBinding(Map.of("\"source\"", source), Map.of("\"source\"", COLUMNS), null, null)));
     }
 
     @Test
@@ -143,7 +143,7 @@ final class ViewMigrationTest {
         return createView(
                 name,
                 sourceKey,
-                new ViewBinding(Map.of("\"source\"", sourceKey), Map.of("\"source\"", sourceColumns), "UTC"));
+                new ViewBinding(Map.of("\"source\"", sourceKey), Map.of("\"source\"", sourceColumns), "UTC", null));
     }
 
     private CatalogUpdate createView(String name, String sourceKey, ViewBinding binding) {

@@ -12,10 +12,8 @@ import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
-import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +24,6 @@ final class ParseKernel implements Kernel {
     private static final Pattern NUMBER =
             Pattern.compile("[+-]?(\\d{1,1000}(\\.\\d{0,1000})?|\\.\\d{1,1000})([eE][+-]?\\d{1,4})?");
 
-    private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(\\\\|[0-3][0-7][0-7])?");
     private static final int MAX_QUOTED_LENGTH = 100;
     /** A double holds this many digits exactly. */
     private static final int MAX_PLAIN_LENGTH = 15;
@@ -115,7 +112,8 @@ final class ParseKernel implements Kernel {
             case REAL, DOUBLE -> output.setDouble(row, parseFloating(trimmed));
             case DATE, TIMESTAMP, TIMESTAMPTZ -> output.setLong(row, TimeText.parse(trimmed, type, zone));
             case INTERVAL -> invocation.setInterval(row, IntervalParser.parse(trimmed, "second"));
-            case VARBINARY -> invocation.setString(row, type.equals(Type.UUID) ? parseUuid(text) : parseBytes(text));
+            case VARBINARY ->
+                invocation.setString(row, type.equals(Type.UUID) ? parseUuid(text) : TextTypes.parseBytes(text));
             case VARCHAR ->
                 invocation.setString(
                         row,
@@ -156,24 +154,8 @@ final class ParseKernel implements Kernel {
     }
 
     private static byte[] parseUuid(String text) {
-        byte[] bytes = text.startsWith("\\x") ? parseBytes(text) : Uuids.parseText(text);
+        byte[] bytes = text.startsWith("\\x") ? TextTypes.parseBytes(text) : Uuids.parseText(text);
         Uuids.checkLength(bytes.length);
         return bytes;
-    }
-
-    /** Parses {@code \x} and hexadecimal digits, or else text in which a backslash starts an octal byte. */
-    private static byte[] parseBytes(String text) {
-        if (text.startsWith("\\x")) {
-            return HexFormat.of().parseHex(text, 2, text.length());
-        }
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        Matcher escape = BYTE_ESCAPE.matcher(text);
-        int position = 0;
-        for (; escape.find(); position = escape.end()) {
-            bytes.writeBytes(text.substring(position, escape.start()).getBytes(ISO_8859_1));
-            bytes.write("\\".equals(escape.group(1)) ? '\\' : Integer.parseInt(escape.group(1), 8));
-        }
-        bytes.writeBytes(text.substring(position).getBytes(ISO_8859_1));
-        return bytes.toByteArray();
     }
 }

@@ -1,6 +1,7 @@
 package dev.zaffre.execution.expression.function;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,8 +15,10 @@ import dev.zaffre.common.TimeZones;
 import dev.zaffre.execution.expression.text.ExpansionLimit;
 import dev.zaffre.execution.expression.text.JsonText;
 import dev.zaffre.plan.Expression.Literal;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each value of a variant of VARCHAR its one text, so that equal values have equal bytes. */
 public final class TextTypes {
+    private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(\\\\|[0-3][0-7][0-7])?");
     private static final Pattern TIME = Pattern.compile(
             "(?i)(?:\\d{4}-\\d\\d-\\d\\d[ T])?(?<hour>\\d\\d?):(?<minute>[0-5]?\\d)(?::(?<second>[0-5]?\\d(?:\\.\\d{1,20})?))?"
                     + " ?(?<half>[ap]m)?(?:Z|[+-]\\d\\d(?::\\d\\d)?)?");
@@ -98,5 +102,21 @@ public final class TextTypes {
         String normalized =
                 requireNonNull(environment.castLiteral(value, Type.VARCHAR).text());
         return type.equals(Type.BOOLEAN) ? normalized.substring(0, 1) : normalized;
+    }
+
+    /** Parses {@code \x} and hexadecimal digits, or else text in which a backslash starts an octal byte. Each character of {@code text} is one byte. */
+    public static byte[] parseBytes(String text) {
+        if (text.startsWith("\\x")) {
+            return HexFormat.of().parseHex(text, 2, text.length());
+        }
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Matcher escape = BYTE_ESCAPE.matcher(text);
+        int position = 0;
+        for (; escape.find(); position = escape.end()) {
+            bytes.writeBytes(text.substring(position, escape.start()).getBytes(ISO_8859_1));
+            bytes.write("\\".equals(escape.group(1)) ? '\\' : Integer.parseInt(escape.group(1), 8));
+        }
+        bytes.writeBytes(text.substring(position).getBytes(ISO_8859_1));
+        return bytes.toByteArray();
     }
 }
