@@ -24,6 +24,9 @@ public record ManifestPart(PartFiles files, @Nullable String blobId, List<Moves>
     /** A part with this many files ends where the partition changes. Smaller partitions share a part. */
     private static final int MIN_PARTITION_FILE_COUNT = 256;
 
+    /** An append always merges with a last part of at most this many files. */
+    private static final int MIN_SEPARATE_FILE_COUNT = 8;
+
     private static final int MAX_MOVES_COUNT = 16;
     /** A part is rewritten once its moves cover this fraction of its files, which amortizes the rewrite. */
     private static final double MAX_MOVED_FRACTION = 0.25;
@@ -105,6 +108,12 @@ public record ManifestPart(PartFiles files, @Nullable String blobId, List<Moves>
     boolean hasCapacityFor(List<Manifest.Entry> moreEntries) {
         return getFileCount() + moreEntries.size() <= MAX_FILE_COUNT
                 && !endsPart(getFileCount(), files.distributions().getLast(), moreEntries.getFirst());
+    }
+
+    /** Returns whether {@code appended} is large enough to pay for encoding this part again. */
+    boolean mergesWithAppend(List<Manifest.Entry> appended) {
+        return getFileCount() <= Math.max(MIN_SEPARATE_FILE_COUNT, 2 * appended.size())
+                && (getFileCount() < MIN_PARTITION_FILE_COUNT || hasCapacityFor(appended));
     }
 
     private static boolean endsPart(int fileCount, FileDistribution last, Manifest.Entry next) {

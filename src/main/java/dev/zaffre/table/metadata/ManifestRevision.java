@@ -204,9 +204,22 @@ public final class ManifestRevision {
                 parts.add(part.getPart());
             }
         }
-        pending.addAll(appended);
-        flushEntries(pending, columns, parts);
+        if (pending.isEmpty()) {
+            appendEntries(appended, columns, parts);
+        } else {
+            pending.addAll(appended);
+            flushEntries(pending, columns, parts);
+        }
         return List.copyOf(parts);
+    }
+
+    /** Merges only with the last parts of similar size, so that a file is encoded and decoded a logarithmic number of times. */
+    private static void appendEntries(List<Manifest.Entry> appended, List<Column> columns, List<ManifestPart> parts) {
+        List<Manifest.Entry> entries = new ArrayList<>(appended);
+        while (!entries.isEmpty() && !parts.isEmpty() && parts.getLast().mergesWithAppend(entries)) {
+            entries.addAll(0, parts.removeLast().entries());
+        }
+        parts.addAll(ManifestPart.partitionEntries(entries, columns));
     }
 
     /** Moves {@code pending} to the end of {@code parts}, and into the last part if it fits, so that parts stay large. */

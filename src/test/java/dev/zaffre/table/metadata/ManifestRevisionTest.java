@@ -63,6 +63,30 @@ class ManifestRevisionTest {
         }
     }
 
+    @Property(tries = 1, seed = "20")
+    void smallAppendsEncodeFewEarlierFilesAndLeaveFewParts(@ForAll Random random) throws IOException {
+        List<Manifest.Entry> expected = new ArrayList<>(createEntries(random, 500));
+        ManifestIndex table = storeManifest(createManifest(expected), null);
+        long encodedCount = 0;
+        for (int step = 0; step < 1_000; step++) {
+            List<Manifest.Entry> appended = createEntries(random, random.nextInt(1, 6));
+            expected.addAll(appended);
+            ManifestRevision revision = new ManifestRevision(table);
+            revision.appendFiles(createManifest(appended));
+            Manifest manifest = revision.createManifest();
+            encodedCount += manifest.parts().stream()
+                    .filter(part -> part.blobId() == null)
+                    .mapToInt(ManifestPart::getFileCount)
+                    .sum();
+            table = storeManifest(manifest, table);
+
+            assertThat(manifest.parts().size()).isLessThanOrEqualTo(expected.size() / 256 + 8);
+        }
+
+        assertThat(encodedCount).isLessThan(12L * expected.size());
+        assertThat(table.getManifest().entries().equals(expected)).isTrue();
+    }
+
     @Property(tries = 1, seed = "19")
     void movesStoreOneBlobUntilTheirPartsAreRewritten(@ForAll Random random) throws IOException {
         List<Manifest.Entry> expected = new ArrayList<>(createEntries(random, 4_096));
