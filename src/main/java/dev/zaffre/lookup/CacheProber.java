@@ -107,7 +107,8 @@ final class CacheProber {
                         .isSentAfter(result.getOptions().freshNanos());
     }
 
-    private static int countKeys(Vector keys, int rowCount) {
+    /** Returns the number of keys that are not NULL. */
+    static int countKeys(Vector keys, int rowCount) {
         Buffer nulls = keys.nulls();
         int nullCount = 0;
         for (int row = 0; nulls != null && row < rowCount; row++) {

@@ -54,6 +54,11 @@ final class KeyClaims {
         joinedCount++;
     }
 
+    /** As {@link #joinKey}, for a key of the own group. */
+    void joinOwnKey(int row, int keyIndex, ProbeResult result) {
+        joinKey(row, ownDependencyIndex, keyIndex, result);
+    }
+
     /** Returns whether the integer key of {@code row} is at {@code keyIndex} in the group of a dependency. */
     boolean hasKey(int dependencyIndex, int keyIndex, Vector keys, int row, ProbeResult result) {
         KeyGroup group = result.getGroup(dependencyIndex);

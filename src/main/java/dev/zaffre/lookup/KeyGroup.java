@@ -84,6 +84,11 @@ final class KeyGroup {
         return isInstalled.compareAndSet(false, true);
     }
 
+    /** Keeps the rows out of the cache. */
+    void skipInstall() {
+        isInstalled.set(true);
+    }
+
     /** Returns whether the keys were, or will be, sent at {@code nanos} or later. */
     boolean isSentAfter(long nanos) {
         return creationNanos - nanos >= 0;

@@ -8,6 +8,7 @@ import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -25,6 +26,9 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     /** Keys that arrive in the order of a scan may stay in one half through this many splits. */
     private static final int MAX_ADDED_PAGE_COUNT = 8;
 
+    /** The cache still adopts a new working set, at this multiple of the misses. */
+    static final int BATCHES_PER_ADMISSION = 8;
+
     static final int MAX_UPWARD_KEY_COUNT = (1 << 20) - 1;
 
     private final CacheBudget budget;
@@ -35,6 +39,8 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     private final KeyQueue upwardKeys = new KeyQueue(MAX_UPWARD_KEY_COUNT);
     private volatile @Nullable PackedRowTable table;
     private final AtomicInteger pageCount = new AtomicInteger();
+    private final AtomicLong bypassCandidateCount = new AtomicLong();
+    private volatile boolean isFull;
     private volatile long lastProbeNanos = System.nanoTime();
 
     /** It is closed from the start if the types cannot fit, or if the budget has no page. */
@@ -74,6 +80,21 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     /** Returns whether most further rows would evict none. */
     boolean hasRoom() {
         return writeTable(PackedRowTable::hasRoom);
+    }
+
+    /** Returns whether the table had no room after the last rows were added. It takes no lock. */
+    boolean isFull() {
+        return isFull;
+    }
+
+    /** The writer calls this after it has added rows. */
+    void updateFullness(PackedRowTable open) {
+        isFull = !open.hasRoom();
+    }
+
+    /** Returns whether a batch that could bypass the full table is cached nevertheless. */
+    boolean admitBatch() {
+        return bypassCandidateCount.incrementAndGet() % BATCHES_PER_ADMISSION == 0;
     }
 
     /** Adds pages, evenly over all keys, until the table has {@code minPageCount} or the budget has none. */

@@ -3,6 +3,7 @@ package dev.zaffre.lookup;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.table.CodedRows;
+import dev.zaffre.lookup.table.DistinctKeys;
 import dev.zaffre.lookup.table.PackedKeys;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PackedRowTable;
@@ -14,8 +15,17 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One task's access to the {@link PackedCache} of a {@link RowCache}. Only a batch with misses takes the writer's lock. */
+/**
+ * One task's access to the {@link PackedCache} of a {@link RowCache}. Only a batch with misses takes the writer's lock. Most batches that would
+ * only evict other rows bypass it: their keys are neither claimed nor cached; journal/lookup-misses.md.
+ */
 final class PackedProber {
+    static final int MIN_BYPASS_KEY_COUNT = 1024;
+
+    /** So a bypass costs the store at most a third more keys than a cache that hits all others. */
+    private static final double MIN_BYPASS_KEYS_PER_ROW = 0.75;
+
+    private final DistinctKeys distinctKeys = new DistinctKeys();
     private final KeyClaims claims;
     private final PackedKeys packedKeys = new PackedKeys();
     private long[] entries = new long[0];
@@ -41,6 +51,11 @@ final class PackedProber {
         boolean isRead = cache.readTable(table -> readEntries(table, keys, rowCount));
         if (isRead && missCount == 0) {
             result.startPackedRows(entryLayout, entries, rowCount);
+            return true;
+        }
+        if (isRead && shouldBypass(cache, keys, rowCount)) {
+            result.startPackedRows(entryLayout, entries, rowCount);
+            requestMisses(keys, result);
             return true;
         }
         return cache.writeTable(table -> {
@@ -79,7 +94,8 @@ final class PackedProber {
                 cache.getKeyLog().appendKeys(packedKeys, codes, entries, rows.getRowCount());
             }
             table.putEntries(packedKeys, rows.getRowCount(), entries);
-            if (rowCache.getFeed() != null && table.hasRoom()) {
+            cache.updateFullness(table);
+            if (rowCache.getFeed() != null && !cache.isFull()) {
                 cache.getUpwardKeys().addKeys(packedKeys, entries, rows.getRowCount());
             }
             return true;
@@ -104,6 +120,7 @@ final class PackedProber {
             table.getLayout().packRows(rows, codes, entries);
             omitChangedEntries(rowCache.findChangesSince(changeSequence), changeSequence, rowCount, changedKeys);
             table.addMissingEntries(packedKeys, rowCount, entries, codes);
+            cache.updateFullness(table);
             if (cache.getKeyLog().isOpen()) {
                 cache.getKeyLog().appendKeys(packedKeys, codes, entries, rowCount);
             }
@@ -202,6 +219,29 @@ final class PackedProber {
             }
         }
         return count;
+    }
+
+    private boolean shouldBypass(PackedCache cache, Vector keys, int rowCount) {
+        if (!cache.isFull() || missCount < MIN_BYPASS_KEY_COUNT) {
+            return false;
+        }
+        int keyCount = distinctKeys.numberKeys(packedKeys, missedRows, missCount);
+        return keyCount >= Math.max(MIN_BYPASS_KEY_COUNT, MIN_BYPASS_KEYS_PER_ROW * CacheProber.countKeys(keys, rowCount))
+                && !cache.admitBatch();
+    }
+
+    /** Requests the keys that {@link #shouldBypass} has numbered. No other probe can join them. */
+    private void requestMisses(Vector keys, ProbeResult result) {
+        claims.openOwnGroup(result).skipInstall();
+        for (int index = 0; index < missCount; index++) {
+            int keyIndex = distinctKeys.getKeyIndex(index);
+            if (keyIndex == claims.getClaimedCount()) {
+                claims.claimKey(missedRows[index], result);
+            } else {
+                claims.joinOwnKey(missedRows[index], keyIndex, result);
+            }
+        }
+        claims.sealGroup(keys, result);
     }
 
     private void claimMisses(PackedRowTable table, Vector keys, ProbeResult result) {

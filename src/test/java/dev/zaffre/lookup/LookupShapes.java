@@ -5,7 +5,7 @@ import java.util.Random;
 
 /**
  * Draws queries that combine the sales of each customer after a lookup of the table {@code PROFILE}. The first column of a result identifies
- * the customer, and a customer's rows depend on no other profile.
+ * a customer or one day of a customer, whose rows depend on no other profile.
  */
 final class LookupShapes {
     /** Each has the columns sale_id, label, k, day and amount. The label identifies the lookup key k. */
@@ -50,12 +50,12 @@ final class LookupShapes {
             "SELECT label, count(*) AS total FROM j GROUP BY label",
             "SELECT label, sum(amount)::bigint AS total FROM j GROUP BY label, flag",
             "SELECT label, sum(amount * flag)::bigint AS total FROM j GROUP BY label",
-            "SELECT label, 100 * day + count(flag) AS total FROM j GROUP BY label, day",
+            "SELECT label || '/' || day AS label, count(*) + count(flag) AS total FROM j GROUP BY j.label, day",
             "SELECT label, count(DISTINCT day + flag) + 10 * count(*) AS total FROM j GROUP BY label",
             "SELECT label, count(*) + sum(flag)::bigint AS total FROM j GROUP BY label, ROLLUP (day)",
             "SELECT label, (sum(amount + flag) OVER (PARTITION BY label))::bigint AS total FROM j",
             "SELECT label, 10 * rank() OVER (PARTITION BY label ORDER BY day) + flag AS total FROM j",
-            "SELECT DISTINCT label, (10 * day + flag)::bigint AS total FROM j",
+            "SELECT DISTINCT label, flag::bigint AS total FROM j",
             "SELECT label, max(n) AS total FROM (SELECT label, count(*) AS n FROM j GROUP BY label, flag) g GROUP BY label",
             "SELECT 17 AS label, count(*) + sum(flag)::bigint AS total FROM j WHERE k = 17",
             "SELECT id AS label, (SELECT count(*) + sum(flag)::bigint FROM j WHERE j.k = c.id) AS total FROM customer c");

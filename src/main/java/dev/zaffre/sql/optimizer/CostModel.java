@@ -28,7 +28,7 @@ public final class CostModel {
     private static final double UNCACHED_GROUP_ROW_COST = 25;
     private static final double MAX_CACHED_GROUP_COUNT = 50_000;
     private static final double MAX_L3_GROUP_COUNT = 1_000_000;
-    private static final double WINDOW_ROW_COST = 100;
+    private static final double WINDOW_ROW_COST = 200;
     private static final double LOOKUP_HIT_COST = 25;
 
     /** The cost of a lookup that misses its worker's cache, times the share of a worker's distinct keys that do. */

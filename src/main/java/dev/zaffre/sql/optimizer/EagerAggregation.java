@@ -165,8 +165,8 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator, LookupVersi
                         : CostModel.estimateAggregationCost(
                                 new KeyedRows(fanOut * rows.keyCount(), groupCount, workerCount, false)));
         if (versions.isPinned((Scan) join.right())) {
-            // Unless each key is left with one row, PinnedLookups sorts the rows of the join.
-            if (earlyKeys.equals(List.of(PinnedLookups.removeWideningCast(lookupKey.left())))) {
+            // PinnedLookups sorts the rows of the join, unless each key has one row or no aggregation remains above it.
+            if (keepsGroups || earlyKeys.equals(List.of(PinnedLookups.removeWideningCast(lookupKey.left())))) {
                 return true;
             }
             lateCost += CostModel.estimateWindowCost(rows.rowCount());

@@ -26,6 +26,7 @@ import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,7 @@ record PinnedLookups(ColumnRegistry columns, UniqueKeys uniqueKeys, LookupVersio
         Decomposition parts = Decomposition.of(node);
         Expression column = removeWideningCast(parts.inline(value));
         return switch (parts.base()) {
-            case Aggregate aggregate -> aggregate.keys().stream().allMatch(column::equals);
+            case Aggregate aggregate -> determinesGroup(column, aggregate);
             case Sort sort -> isDistinct(sort.input(), column);
             case Join join ->
                 !join.kind().preservesRight()
@@ -65,6 +66,16 @@ record PinnedLookups(ColumnRegistry columns, UniqueKeys uniqueKeys, LookupVersio
                         && (!join.kind().emitsRightColumns() || uniqueKeys.hasAtMostOneMatch(join));
             default -> false;
         };
+    }
+
+    /** Returns whether {@code value} is a key of {@code aggregate} from which all its other keys are computed. */
+    private static boolean determinesGroup(Expression value, Aggregate aggregate) {
+        Decomposition input = Decomposition.of(aggregate.input());
+        BitSet ids = Relations.findIds(List.of(value));
+        return aggregate.keys().isEmpty()
+                || (aggregate.keys().contains(value)
+                        && aggregate.keys().stream()
+                                .allMatch(key -> key.equals(value) || Scalars.readsOnly(input.inline(key), ids)));
     }
 
     static Expression removeWideningCast(Expression value) {
