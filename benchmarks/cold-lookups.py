@@ -42,14 +42,17 @@ def main() -> None:
     command += ["--dashboard-rate", options.dashboard_rate, "--check-interval", "20", "--json", str(report_path)]
     answers: set[str] = set()
     durations: list[float] = []
+    store_key_counts: list[int] = []
     with subprocess.Popen(command, stdout=subprocess.DEVNULL):
         while sum(durations) < options.seconds or len(durations) < 2:
             start = time.monotonic()
             answers.add(run_query(options.url, JOIN.format(run_index=len(durations))))
             durations.append(time.monotonic() - start)
+            store_key_counts.append(sum_counters([options.work_directory / "lookup.log"], ("keys",))["keys"])
     report = json.loads(report_path.read_text())
     store = sum_counters([options.work_directory / "lookup.log"], ("keys", "updates"))
     print("join seconds:", *(f"{seconds:.1f}" for seconds in durations[:8]), "with the answers", *answers)
+    print("store keys after each join:", *store_key_counts[:8], "...", store_key_counts[-1], "after", len(durations))
     print("dashboards' p99 ms of each 10 s:", *(f"{float(times['p99']):.0f}" for times in report["dashboards"]["windows"][::10]))
     print(f"{len(report['wrong_answers'])} wrong of {report['checked_answer_count']}, errors {report['errors']}")
     print("workers:", sum_counters(list(options.work_directory.glob("worker-*.log")), WORKER_COUNTERS))

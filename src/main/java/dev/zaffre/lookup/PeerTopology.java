@@ -90,12 +90,12 @@ public final class PeerTopology {
         ownIndex = ownerWorkers.indexOf(workerIndex);
         workerCount = hashes.length;
         // The tree of copies starts at the other end of the ranking, so that its inner workers have no other role.
-        for (int node = workerCount - 1 - rank; node > 0 && ownerCount > 0; ) {
+        for (int node = workerCount - 1 - rank; node > 0; ) {
             node = (node - 1) / COPY_FAN_OUT;
             copyAncestors.add(addresses.get(ranking.reversed().get(node)));
         }
         // Without the root, the first worker of the tree that is not lost takes its place.
-        for (int node = 1; node < Math.min(workerCount - 1 - rank, MAX_COPY_ROOT_COUNT) && ownerCount > 0; node++) {
+        for (int node = 1; node < Math.min(workerCount - 1 - rank, MAX_COPY_ROOT_COUNT); node++) {
             NodeAddress substitute = addresses.get(ranking.reversed().get(node));
             if (!copyAncestors.contains(substitute)) {
                 copyAncestors.add(substitute);
