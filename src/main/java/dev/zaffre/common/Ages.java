@@ -12,6 +12,11 @@ public final class Ages {
 
     /** Returns the System.nanoTime at which a message that has just arrived with {@code ageNanos} had the age 0, or a later one. */
     public static long toLocalNanos(long ageNanos) {
-        return System.nanoTime() - Math.max(0, ageNanos - ageNanos / DRIFT_DIVISOR);
+        return toLocalNanos(ageNanos, System.nanoTime());
+    }
+
+    /** The same on another clock, which shows {@code nowNanos}. */
+    public static long toLocalNanos(long ageNanos, long nowNanos) {
+        return nowNanos - Math.max(0, ageNanos - ageNanos / DRIFT_DIVISOR);
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.common;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -26,14 +27,26 @@ public final class Timers {
     /** The same, with the first run after {@code firstDelay}. */
     public static Future<?> scheduleRepeatedly(
             ScheduledExecutorService executor, Duration firstDelay, Duration interval, Runnable task) {
-        Runnable loggingTask = () -> {
-            try {
-                task.run();
-            } catch (RuntimeException e) {
-                LOGGER.error("A periodic task failed", e);
-            }
-        };
         return executor.scheduleWithFixedDelay(
-                loggingTask, firstDelay.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+                () -> runLogged(task), firstDelay.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** The same on {@code clock}, until {@code end} completes. */
+    public static void scheduleRepeatedly(
+            EventClock clock, Duration firstDelay, Duration interval, CompletableFuture<?> end, Runnable task) {
+        var _ = clock.schedule(firstDelay, () -> {
+            if (!end.isDone()) {
+                runLogged(task);
+                scheduleRepeatedly(clock, interval, interval, end, task);
+            }
+        });
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            LOGGER.error("A periodic task failed", e);
+        }
     }
 }

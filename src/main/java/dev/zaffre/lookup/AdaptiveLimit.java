@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The number of bulk requests that a store takes without a queue of its own. It changes once in each round trip: it
  * halves on throttling, falls while even the fastest response is delayed, and otherwise grows. Jitter and outliers do not
- * delay every response, and so do not reduce it. Times are values of System.nanoTime. Not thread-safe.
+ * delay every response, and so do not reduce it. Times are values of the clock. Not thread-safe.
  */
 final class AdaptiveLimit {
     /** A response is delayed above twice the base latency plus this. */

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.lookup.table.PackedRowTable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,13 +27,20 @@ final class CacheBudget {
         boolean tryFreePage();
     }
 
+    private final EventClock clock;
     private final List<Member> members = new CopyOnWriteArrayList<>();
     private final Semaphore freePages;
     private final long maxByteCount;
 
-    CacheBudget(long maxByteCount) {
+    CacheBudget(EventClock clock, long maxByteCount) {
+        this.clock = clock;
         this.maxByteCount = maxByteCount;
         freePages = new Semaphore(Math.clamp(maxByteCount / PackedRowTable.PAGE_BYTE_COUNT, 1, Integer.MAX_VALUE));
+    }
+
+    /** Returns the time by which the members date their probes. */
+    long getNanos() {
+        return clock.getNanos();
     }
 
     /** Returns the most rows that any cache can hold. */
@@ -54,7 +62,7 @@ final class CacheBudget {
         if (freePages.tryAcquire()) {
             return true;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         Member victim = null;
         double victimWeight = MIN_WEIGHT_RATIO * (requester.getPageCount() + 1);
         for (Member member : members) {

@@ -2,6 +2,8 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
+import java.time.Duration;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
@@ -49,7 +51,7 @@ final class CacheCopier {
     private final RowCache cache;
     private final AtomicLong missCount = new AtomicLong();
     private final AtomicBoolean isPolling = new AtomicBoolean();
-    private final Map<Connection, CopySource> childrenByConnection = new HashMap<>();
+    private final Map<Connection, CopySource> childrenByConnection = new LinkedHashMap<>();
     private Map<NodeAddress, CopySource> ancestorsByAddress = Map.of();
     private @Nullable CopySource preloadSource;
 
@@ -83,11 +85,11 @@ final class CacheCopier {
     }
 
     void startPolling() {
-        lastDemandNanos = System.nanoTime();
+        lastDemandNanos = cache.getClock().getNanos();
         if (cache.getFeed() != null && isPolling.compareAndSet(false, true)) {
             hasStarted = true;
             resources.copyExecutor().execute(() -> {
-                lastBacklogNanos = System.nanoTime();
+                lastBacklogNanos = cache.getClock().getNanos();
                 lastTakeNanos = lastBacklogNanos;
                 pollSources();
             });
@@ -129,7 +131,7 @@ final class CacheCopier {
 
     /** Moves the next keys for the parent to {@code keys}, and returns whether many remain. */
     boolean takeUpwardKeys(VectorBuilder keys) {
-        lastTakeNanos = System.nanoTime();
+        lastTakeNanos = cache.getClock().getNanos();
         getUpwardKeys().takeKeys(keys, CopyProtocol.MAX_KEY_COUNT);
         childrenByConnection.values().forEach(this::requestRows);
         return getUpwardKeys().getSize() >= MIN_EARLY_OFFER_COUNT;
@@ -144,7 +146,7 @@ final class CacheCopier {
     }
 
     private void pollSources() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = cache.getClock().getNanos();
         if (nowNanos - lastDemandNanos > MAX_IDLE_NANOS
                 || !cache.getFreshness().isTrackedAt(nowNanos)
                 || !cache.getPackedCache().isOpen()) {
@@ -156,7 +158,7 @@ final class CacheCopier {
         }
         long delayMillis =
                 nowNanos - lastBacklogNanos > SETTLING_NANOS ? SETTLED_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS;
-        var _ = resources.copyExecutor().schedule(this::pollSources, delayMillis, TimeUnit.MILLISECONDS);
+        var _ = resources.copyExecutor().schedule(Duration.ofMillis(delayMillis), this::pollSources);
         if (!requireNonNull(cache.getFeed()).whenStarted().isDone()) {
             return;
         }
@@ -169,7 +171,7 @@ final class CacheCopier {
     private void advanceCheckpoint() {
         // The changes up to this one precede the time that is read after it.
         long changeSequence = cache.getChangeSequence();
-        Checkpoint current = new Checkpoint(System.nanoTime(), changeSequence);
+        Checkpoint current = new Checkpoint(cache.getClock().getNanos(), changeSequence);
         checkpoint = nextCheckpoint != null ? nextCheckpoint : current;
         nextCheckpoint = current;
     }
@@ -181,7 +183,7 @@ final class CacheCopier {
             preloadSource = null;
         }
         Map<NodeAddress, CopySource> previousAncestors = ancestorsByAddress;
-        ancestorsByAddress = new HashMap<>();
+        ancestorsByAddress = new LinkedHashMap<>();
         hasParent = false;
         for (NodeAddress address : resources.owners().getTopology().listCopyAncestors()) {
             if (!hasParent && preloadSource == null) {
@@ -215,7 +217,7 @@ final class CacheCopier {
         isBehind = backlogCount >= CopySource.MIN_BACKLOG_KEY_COUNT
                 && cache.getPackedCache().hasRoom();
         if (isBehind || (hasParent && getUpwardKeys().getSize() >= MIN_EARLY_OFFER_COUNT && isParentTaking())) {
-            lastBacklogNanos = System.nanoTime();
+            lastBacklogNanos = cache.getClock().getNanos();
             scheduleEarlyPoll();
         }
     }
@@ -227,13 +229,13 @@ final class CacheCopier {
                 hasEarlyPoll = false;
                 ancestorsByAddress.values().forEach(this::requestRows);
             };
-            var _ = resources.copyExecutor().schedule(poll, BACKLOG_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = resources.copyExecutor().schedule(Duration.ofMillis(BACKLOG_POLL_INTERVAL_MILLIS), poll);
         }
     }
 
-    /** A parent takes no rows if it has no room, or cluster version 10. */
+    /** A parent takes no rows if it has no room. */
     private boolean isParentTaking() {
-        return System.nanoTime() - lastTakeNanos < SETTLING_NANOS;
+        return cache.getClock().getNanos() - lastTakeNanos < SETTLING_NANOS;
     }
 
     private void requestRows(CopySource source) {

@@ -30,7 +30,7 @@ final class CacheLease implements AutoCloseable {
 
     private volatile Binding binding;
 
-    /** Requests the barrier. Rows must have been current at {@code freshNanos}, a System.nanoTime, or at {@code submission}. */
+    /** Requests the barrier. Rows must have been current at {@code freshNanos}, or at {@code submission}. */
     CacheLease(CacheRegistry registry, Projection projection, long freshNanos, @Nullable Submission submission) {
         this(registry, projection, freshNanos, submission, /* isBarrierPushed= */ false);
     }

@@ -74,7 +74,7 @@ final class CachePartition {
     /** Shrinks tables that weigh more than {@code minWeight}, heaviest first, down to a total of {@code byteLimit}. */
     void shrinkTables(long byteLimit, double minWeight) {
         while (getByteCount() > byteLimit) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = owner.getNanos();
             RowTable victim = null;
             double victimWeight = minWeight;
             for (Member member : members) {

@@ -11,11 +11,12 @@ final class CachePartitions implements CacheBudget.Member {
     private final CacheBudget budget;
     private final List<CachePartition> partitions;
     private final AtomicInteger pageCount = new AtomicInteger(1);
-    private volatile long lastProbeNanos = System.nanoTime();
+    private volatile long lastProbeNanos;
 
     /** Takes the first page of a new {@code budget}. */
     CachePartitions(CacheBudget budget) {
         this.budget = budget;
+        lastProbeNanos = budget.getNanos();
         partitions = Stream.generate(() -> new CachePartition(this))
                 .limit(PartitionedKeys.PARTITION_COUNT)
                 .toList();
@@ -26,8 +27,12 @@ final class CachePartitions implements CacheBudget.Member {
         return partitions;
     }
 
+    long getNanos() {
+        return budget.getNanos();
+    }
+
     void recordProbe() {
-        lastProbeNanos = System.nanoTime();
+        lastProbeNanos = budget.getNanos();
     }
 
     /** Returns the bytes that each partition may use. */

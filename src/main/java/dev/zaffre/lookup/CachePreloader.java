@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.transport.Empty;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** Copies the large caches of another worker to one that has just started, while queries still avoid it. Thread-safe. */
 public final class CachePreloader {
-    /** From a coordinator to a worker that has joined it. All three, and the peers, have cluster version 11. */
+    /** From a coordinator to a worker that has joined it. */
     public static final MessageType<Peers> PRELOAD_CACHES = new MessageType<>("lookup.preload_caches", Peers.class);
 
     static final RequestType<Empty, Projections> LIST_CACHES =
@@ -39,7 +40,7 @@ public final class CachePreloader {
         this.resources = resources;
     }
 
-    void registerHandlers(Transport transport) {
+    void registerHandlers(HandlerRegistry transport) {
         transport.registerSyncHandler(LIST_CACHES, (_, _) -> new Projections(registry.listCopiedProjections()));
         transport.registerHandler(PRELOAD_CACHES, (_, peers, _) -> {
             if (resources.owners().getTopology().equals(PeerTopology.ALONE) && hasStarted.compareAndSet(false, true)) {

@@ -1,7 +1,7 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.memory.MemoryPool;
-import java.util.concurrent.ScheduledExecutorService;
+import dev.zaffre.common.EventClock;
 
 /** What all caches of a worker share. {@code copyExecutor} has one thread, to which {@code copyProber} is confined. */
 record CacheResources(
@@ -11,5 +11,5 @@ record CacheResources(
         CachePartitions partitions,
         MemoryPool tablePool,
         MemoryPool dictionaryPool,
-        ScheduledExecutorService copyExecutor,
+        EventClock copyExecutor,
         PackedProber copyProber) {}

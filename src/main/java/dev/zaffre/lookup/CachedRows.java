@@ -46,12 +46,6 @@ record CachedRows(int[] hitIndexes, int[] missIndexes, Batch rows) {
                 cache.decodeRows(rows, columns, memory));
     }
 
-    /** Returns the keys of {@link #rows}. */
-    Batch selectKeys(Vector keys, MemoryContext memory) {
-        int hitCount = hitIndexes.length;
-        return new Batch(hitCount, List.of(new ScratchVector(keys.type(), memory).gather(keys, hitIndexes, hitCount)));
-    }
-
     /** Moves the resolved entries to the front, lists their indexes before the others, and returns their number. */
     private static int partitionEntries(long[] entries, int[] indexes) {
         int hitCount = 0;

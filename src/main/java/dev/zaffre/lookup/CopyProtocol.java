@@ -46,12 +46,11 @@ final class CopyProtocol {
      * A request for the next rows.
      *
      * @param serverSetId see {@link OwnerProtocol.GetRows}
-     * @param isOwnedOnly whether the caller, which then has cluster version 10, collects the keys that the receiver owns
+     * @param isOwnedOnly always false; it keeps its position in the message
      * @param position absent in the first request
      * @param entryCount the size of the caller's cache
      * @param ageNanos the rows must have been current this long before the request, or later
      * @param requestedKeyFrame keys that the response includes if the receiver has them
-     * @param knownCodes absent if the caller has cluster version 10, and cannot read {@link Entries}
      * @param offersRows whether the caller, as a child, has rows for a request with {@code isFromParent} on the same connection
      * @param isFromParent whether the response has only the rows that the receiver and its descendants have read, each of them once
      */
@@ -64,7 +63,7 @@ final class CopyProtocol {
             long entryCount,
             @Ignorable long ageNanos,
             @Ignorable byte @Nullable [] requestedKeyFrame,
-            @Ignorable @Nullable KnownCodes knownCodes,
+            @Ignorable KnownCodes knownCodes,
             @Ignorable boolean offersRows,
             boolean isFromParent) {}
 
@@ -72,7 +71,8 @@ final class CopyProtocol {
      * The next rows.
      *
      * @param hasMore whether the next request follows at once
-     * @param rows in place of {@code entries} if either worker has cluster version 10, with {@code keyFrame}
+     * @param keyFrame always empty; it and {@code rows} keep their positions in the message
+     * @param rows always absent
      * @param pageCount that of the sender's cache
      * @param isBehind whether the sender's own copy has a backlog
      * @param entries absent if there is no key
@@ -87,7 +87,7 @@ final class CopyProtocol {
             @Ignorable boolean isBehind,
             @Nullable Entries entries) {
         int getRowCount() {
-            return entries != null ? entries.rowCount() : rows != null ? rows.hitCount() : 0;
+            return entries != null ? entries.rowCount() : 0;
         }
     }
 

@@ -33,14 +33,14 @@ final class CopyServer {
     /** The {@link Position#logCount} of a caller that does not follow the log yet. */
     private static final long NO_LOG_COUNT = -1;
 
-    /** The parts of a {@link Copy} that do not depend on the format of its rows. */
+    /** The parts of a {@link Copy} other than its rows. */
     private record Progress(Position position, boolean hasMore, int pageCount, boolean isBehind) {
-        Copy createCopy(byte[] keyFrame, OwnerProtocol.@Nullable Rows rows, @Nullable Entries entries) {
-            return new Copy(position, hasMore, keyFrame, rows, pageCount, isBehind, entries);
+        Copy createCopy(@Nullable Entries entries) {
+            return new Copy(position, hasMore, new byte[0], null, pageCount, isBehind, entries);
         }
 
         Response<Copy> createEmptyResponse() {
-            return Response.of(createCopy(new byte[0], null, null));
+            return Response.of(createCopy(null));
         }
     }
 
@@ -55,7 +55,7 @@ final class CopyServer {
     }
 
     CompletableFuture<Response<Copy>> serveCopy(Connection caller, CopyRows request) {
-        long freshNanos = Ages.toLocalNanos(request.ageNanos());
+        long freshNanos = Ages.toLocalNanos(request.ageNanos(), resources.copyExecutor().getNanos());
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> awaitBarrier(caller, request, freshNanos), resources.copyExecutor());
     }
@@ -63,7 +63,7 @@ final class CopyServer {
     private CompletableFuture<Response<Copy>> awaitBarrier(Connection caller, CopyRows request, long freshNanos) {
         RowCache cache = registry.acquireCache(request.projection(), freshNanos, /* mayTrack= */ true);
         ChangeFeed feed = cache.getFeed();
-        if (!request.isOwnedOnly() && !request.isFromParent()) {
+        if (!request.isFromParent()) {
             cache.getCopier().startPolling();
         }
         CompletableFuture<?> barrier =
@@ -77,7 +77,7 @@ final class CopyServer {
                 || !request.serverSetId().equals(cache.getServerSetId())) {
             throw new ZaffreException(ErrorCode.BUSY, "The worker has no current cache of " + request.projection());
         }
-        if (request.knownCodes() != null && !request.isFromParent()) {
+        if (!request.isFromParent()) {
             cache.getCopier().acceptOffer(caller, request);
         }
         try (MemoryContext memory = resources.client().bufferMemory().createChild()) {
@@ -89,43 +89,17 @@ final class CopyServer {
             }
             Progress progress = listKeys(request, cache, keys);
             Vector keyVector = keys.build();
-            KnownCodes knownCodes = request.knownCodes();
-            if (knownCodes == null) {
-                CachedRows cached = CachedRows.readRows(
-                        cache,
-                        keyVector,
-                        keys.getRowCount(),
-                        request.projection().columns(),
-                        memory);
-                return encodeRows(cache, keyVector, cached, progress, memory);
-            }
             Vector hitKeys = encoder.readEntries(cache.getPackedCache(), keyVector, keys.getRowCount(), memory);
             if (encoder.getHitCount() == 0) {
                 return progress.createEmptyResponse();
             }
-            Response<Entries> entries = encoder.encodeEntries(cache, hitKeys, request.projection(), knownCodes, memory);
-            return new Response<>(progress.createCopy(new byte[0], null, entries.header()), entries.payload());
+            Response<Entries> entries = encoder.encodeEntries(cache, hitKeys, request.projection(), request.knownCodes(), memory);
+            return new Response<>(progress.createCopy(entries.header()), entries.payload());
         }
-    }
-
-    private static Response<Copy> encodeRows(
-            RowCache cache, Vector keys, CachedRows cached, Progress progress, MemoryContext memory) {
-        int hitCount = cached.hitIndexes().length;
-        if (hitCount == 0) {
-            return progress.createEmptyResponse();
-        }
-        OwnerProtocol.Rows rows = new OwnerProtocol.Rows(
-                Frames.encodeBatch(cached.rows(), memory),
-                hitCount,
-                cache.getFreshness().getExpiryNanos() - System.nanoTime(),
-                List.of(),
-                0);
-        return Response.of(
-                progress.createCopy(Frames.encodeBatch(cached.selectKeys(keys, memory), memory), rows, null));
     }
 
     /** Appends the next keys of the caller to {@code keys}. */
-    private Progress listKeys(CopyRows request, RowCache cache, VectorBuilder keys) {
+    private static Progress listKeys(CopyRows request, RowCache cache, VectorBuilder keys) {
         PackedCache packedCache = cache.getPackedCache();
         KeyLog log = packedCache.getKeyLog();
         if (request.isFromParent()) {
@@ -136,13 +110,12 @@ final class CopyServer {
                     1,
                     false);
         }
-        boolean isBehind = !request.isOwnedOnly() && cache.getCopier().isBehind();
+        boolean isBehind = cache.getCopier().isBehind();
         Position position = request.position();
         if (position == null || position.logId() != log.getId() || !log.hasKeys(position.logCount())) {
             long entryCount = packedCache.countEntries();
             long tolerance = entryCount / MISSING_KEY_DIVISOR;
-            boolean needsScan = request.isOwnedOnly()
-                    || request.entryCount() < Math.max(MIN_SKIPPED_ENTRY_COUNT, entryCount - tolerance);
+            boolean needsScan = request.entryCount() < Math.max(MIN_SKIPPED_ENTRY_COUNT, entryCount - tolerance);
             // After a restart of this worker, its log would repeat all keys to followers that have them.
             if (!needsScan && request.entryCount() > entryCount + (isBehind ? 0 : tolerance)) {
                 return new Progress(
@@ -153,36 +126,26 @@ final class CopyServer {
             }
             position = new Position(log.getId(), log.openLog(), needsScan ? ScanPosition.START : ScanPosition.END);
         }
-        Position end = readKeys(request, packedCache, position, keys);
+        Position end = readKeys(packedCache, position, keys);
         boolean hasMore = !end.scan().equals(ScanPosition.END)
                 || log.openLog() - end.logCount() >= CopyProtocol.MAX_REQUESTED_KEY_COUNT;
         return new Progress(end, hasMore, packedCache.getPageCount(), isBehind);
     }
 
     /** Fills {@code keys}, and returns the position after them. The log goes first if it is long, so that it does not overflow during a scan. */
-    private Position readKeys(CopyRows request, PackedCache cache, Position position, VectorBuilder keys) {
-        PeerTopology topology = resources.owners().getTopology();
-        LongConsumer consumer = key -> {
-            if (!request.isOwnedOnly()
-                    || topology.getOwnerIndex(PartitionedKeys.hashKey(key)) == topology.getOwnIndex()) {
-                keys.appendLong(key);
-            }
-        };
+    private static Position readKeys(PackedCache cache, Position position, VectorBuilder keys) {
         KeyLog log = cache.getKeyLog();
         long logCount = log.openLog();
         ScanPosition scan = position.scan();
         long logIndex = position.logCount();
         if (scan.equals(ScanPosition.END) || logCount - logIndex >= CopyProtocol.MAX_KEY_COUNT) {
-            // An owner passes over most keys, so one step may not fill the response.
-            while (logIndex < logCount && keys.getRowCount() < CopyProtocol.MAX_KEY_COUNT / 2) {
-                long end = Math.min(logCount, logIndex + CopyProtocol.MAX_KEY_COUNT - keys.getRowCount());
-                log.readKeys(logIndex, end, consumer);
-                logIndex = end;
-            }
+            long end = Math.min(logCount, logIndex + CopyProtocol.MAX_KEY_COUNT - keys.getRowCount());
+            log.readKeys(logIndex, end, keys::appendLong);
+            logIndex = end;
         } else {
             while (!scan.equals(ScanPosition.END)
                     && keys.getRowCount() + PackedRowTable.MAX_LISTED_KEY_COUNT <= CopyProtocol.MAX_KEY_COUNT) {
-                scan = cache.listKeys(scan, consumer);
+                scan = cache.listKeys(scan, keys::appendLong);
             }
         }
         return new Position(log.getId(), logIndex, scan);

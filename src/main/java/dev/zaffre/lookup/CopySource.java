@@ -113,11 +113,11 @@ final class CopySource {
      * @param listener runs when a response has arrived. The source can prepare the next one while this is stored.
      */
     void requestRows(Checkpoint checkpoint, boolean offersRows, Consumer<CopySource> listener) {
-        if (isInFlight || (isLost && System.nanoTime() - responseNanos < RETRY_INTERVAL_NANOS) || !cache.tryRetain()) {
+        if (isInFlight || (isLost && cache.getClock().getNanos() - responseNanos < RETRY_INTERVAL_NANOS) || !cache.tryRetain()) {
             return;
         }
         isInFlight = true;
-        long sendNanos = System.nanoTime();
+        long sendNanos = cache.getClock().getNanos();
         var _ = CompletableFuture.completedFuture(this)
                 .thenCompose(_ -> sendRequest(sendNanos - checkpoint.nanos(), offersRows))
                 .whenCompleteAsync(
@@ -174,7 +174,7 @@ final class CopySource {
         isInFlight = false;
         failureCount += failure == null ? 0 : 1;
         isLost = failure != null && ZaffreException.from(failure) instanceof TransportException;
-        responseNanos = System.nanoTime();
+        responseNanos = cache.getClock().getNanos();
         hasMore = false;
         backlogCount = 0;
     }
@@ -190,10 +190,7 @@ final class CopySource {
             return;
         }
         try (MemoryContext memory = resources.client().bufferMemory().createChild()) {
-            Entries entries = copy.entries();
-            CopiedRows copied = entries != null
-                    ? decoder.decodeEntries(entries, payload, memory)
-                    : CopiedRows.decodeRows(cache, copy.keyFrame(), requireNonNull(copy.rows()), memory);
+            CopiedRows copied = decoder.decodeEntries(requireNonNull(copy.entries()), payload, memory);
             // A scan delivers one range of keys after another, and the first ranges would take all pages of the budget.
             cache.getPackedCache().growTable(copy.pageCount());
             cache.getFreshness().limitExpiry(sendNanos + copied.ttlNanos());

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Decides which queries may read one cache. Every row was read after the cache was created, which is enough for a query
  * that began earlier. A later query needs a barrier that was requested after it began, and no cached row may have expired
- * by then. Times are values of System.nanoTime.
+ * by then. Times are values of the clock.
  */
 final class Freshness {
     /** A row that expires sooner is not cached, and any other limits the lifetime of the whole cache. */
@@ -16,15 +16,18 @@ final class Freshness {
 
     private static final int MIN_EXPIRING_ROW_COUNT = 1_000;
 
-    private final long creationNanos = System.nanoTime();
-    private volatile long confirmedNanos = creationNanos;
-    private volatile long expiryNanos = creationNanos + MAX_TTL_NANOS;
+    private final long creationNanos;
+    private volatile long confirmedNanos;
+    private volatile long expiryNanos;
     private volatile boolean isTracked;
 
     /** Of the rows in responses that have expiry times, those that expire soon minus the others. */
     private final AtomicLong expiringRowExcess = new AtomicLong();
 
-    Freshness(boolean isTracked) {
+    Freshness(long creationNanos, boolean isTracked) {
+        this.creationNanos = creationNanos;
+        confirmedNanos = creationNanos;
+        expiryNanos = creationNanos + MAX_TTL_NANOS;
         this.isTracked = isTracked;
     }
 

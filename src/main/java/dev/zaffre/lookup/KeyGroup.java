@@ -29,7 +29,7 @@ final class KeyGroup {
     private final RowCache cache;
     private final ProbeOptions options;
     private final boolean isPacked;
-    private final long creationNanos = System.nanoTime();
+    private final long creationNanos;
 
     /** The keys are sent later, so their rows reflect this change. */
     private final long changeSequence;
@@ -48,10 +48,12 @@ final class KeyGroup {
     private final BitSet expiringIndexes = new BitSet();
 
     /** The first expiry of those rows. */
-    private volatile long expiryNanos = creationNanos + Freshness.MAX_TTL_NANOS;
+    private volatile long expiryNanos;
 
     /** Creates a group with one reference. It closes {@code memory}. */
     KeyGroup(long id, RowCache cache, ProbeOptions options, boolean isPacked, MemoryContext memory) {
+        creationNanos = cache.getClock().getNanos();
+        expiryNanos = creationNanos + Freshness.MAX_TTL_NANOS;
         this.id = id;
         this.cache = cache;
         this.options = options;
@@ -257,7 +259,7 @@ final class KeyGroup {
     }
 
     private synchronized void recordExpiries(int[] keyIndexes, long[] rowExpiryNanos, int firstRow) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = cache.getClock().getNanos();
         int expiringCount = (int) Arrays.stream(rowExpiryNanos, firstRow, firstRow + keyIndexes.length)
                 .filter(nanos -> nanos - nowNanos < Freshness.MIN_CACHED_TTL_NANOS)
                 .count();

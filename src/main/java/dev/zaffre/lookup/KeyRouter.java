@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import java.time.Duration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.change.ChangeFeed;
@@ -133,9 +134,7 @@ final class KeyRouter {
 
     private void scheduleTimer() {
         if (isTimerScheduled.compareAndSet(false, true)) {
-            var _ = client.retryPolicy()
-                    .scheduler()
-                    .schedule(this::handleTimer, KeyPriority.INTERACTIVE.getMaxDelayNanos(), TimeUnit.NANOSECONDS);
+            var _ = client.getClock().schedule(Duration.ofNanos(KeyPriority.INTERACTIVE.getMaxDelayNanos()), this::handleTimer);
         }
     }
 

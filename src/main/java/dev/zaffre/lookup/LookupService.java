@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.execution.CpuAccount;
+import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -40,27 +42,10 @@ public final class LookupService implements AutoCloseable {
     /** The cache also deduplicates the keys in flight. It takes this much from the buffer pool if its share is less. */
     private static final long MIN_CACHE_BYTES = 4 << 20;
 
-    /** Unlike an event loop, it is not woken for each timer that a request sets and cancels. */
-    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
-            1,
-            ThreadPriorities.createUrgentFactory(
-                    Thread.ofPlatform().name("zaffre-lookup-timer").daemon().factory()));
-
-    /** Applies changes, which may wait for the lock of a cache. */
-    private final ScheduledThreadPoolExecutor feedExecutor = new ScheduledThreadPoolExecutor(
-            1,
-            ThreadPriorities.createUrgentFactory(
-                    Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory()));
-
     private volatile List<NodeAddress> coordinators = List.of();
     private volatile BooleanSupplier interactiveLoad = () -> false;
 
-    /** It does not pause for interactive queries, because a whole subtree would wait. It discards tasks once it is shut down. */
-    private final ScheduledThreadPoolExecutor copyExecutor = new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-
+    private final LookupThreads threads;
     private final MemoryPool cachePool;
     /** Dictionaries have a fixed size, so they do not compete with the rows for {@link #cachePool}. */
     private final MemoryPool dictionaryPool;
@@ -72,7 +57,7 @@ public final class LookupService implements AutoCloseable {
     private final CopyServer copyServer;
     private final CachePreloader preloader;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
-    private final ViewSelector viewSelector = new ViewSelector(System::nanoTime);
+    private final ViewSelector viewSelector;
     private final int maxOwnerCount;
     private final Map<String, Duration> maxStalenessByTable;
     private final long taskWindowBytes;
@@ -85,7 +70,8 @@ public final class LookupService implements AutoCloseable {
                 configuration,
                 metrics,
                 cachePool,
-                OwnerLink.MIN_PING_TIMEOUT);
+                OwnerLink.MIN_PING_TIMEOUT,
+ hasLoad -> LookupThreads.start(configuration, hasLoad));
         registerHandlers(transport);
     }
 
@@ -99,27 +85,30 @@ public final class LookupService implements AutoCloseable {
                 configuration,
                 metrics,
                 cachePool,
-                OwnerLink.MIN_PING_TIMEOUT);
+                OwnerLink.MIN_PING_TIMEOUT,
+ hasLoad -> LookupThreads.start(configuration, hasLoad));
     }
 
+    /** {@code threadStarter} receives the test of {@link #setInteractiveLoad}. */
     LookupService(
             LookupSource source,
             Function<NodeAddress, Connection> connections,
             Configuration configuration,
             Metrics metrics,
             MemoryPool cachePool,
-            Duration minPingTimeout) {
-        timer.setRemoveOnCancelPolicy(true);
-        feedExecutor.setRemoveOnCancelPolicy(true);
+            Duration minPingTimeout,
+            Function<BooleanSupplier, LookupThreads> threadStarter) {
+        threads = threadStarter.apply(this::hasInteractiveLoad);
+        viewSelector = new ViewSelector(threads.timer()::getNanos);
         MemoryPool bufferPool =
                 new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), configuration.get(LookupSettings.BUFFER_LIMIT));
         client = StoreClient.create(
-                source, timer, configuration, bufferPool.createContext(), LookupMetrics.register(metrics));
+                source, threads, configuration, bufferPool.createContext(), LookupMetrics.register(metrics));
         this.cachePool = cachePool;
         dictionaryPool = new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit());
         long cacheBytes = (long) (cachePool.getLimit() * TABLE_SHARE);
-        owners = new OwnerLinks(connections, timer, metrics, minPingTimeout);
-        CacheBudget budget = new CacheBudget(Math.max(MIN_CACHE_BYTES, cacheBytes));
+        owners = new OwnerLinks(connections, threads.timer(), metrics, minPingTimeout);
+        CacheBudget budget = new CacheBudget(threads.timer(), Math.max(MIN_CACHE_BYTES, cacheBytes));
         boolean hasShare = cacheBytes >= MIN_CACHE_BYTES;
         CacheResources resources = new CacheResources(
                 client,
@@ -128,7 +117,7 @@ public final class LookupService implements AutoCloseable {
                 new CachePartitions(budget),
                 hasShare ? cachePool : bufferPool,
                 hasShare ? dictionaryPool : bufferPool,
-                copyExecutor,
+threads.copyThread(),
                 new PackedProber(new KeyClaims()));
         registry = new CacheRegistry(
                 resources,
@@ -136,11 +125,11 @@ public final class LookupService implements AutoCloseable {
                         source,
                         connections,
                         this::listParents,
-                        feedExecutor,
+threads.feedThread(),
                         new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit()).createContext(),
                         configuration.get(LookupSettings.TIMEOUT),
                         FeedServices.Counters.register(metrics)));
-        server = new OwnerServer(registry, owners, client, configuration, metrics, this::hasInteractiveLoad);
+        server = new OwnerServer(registry, owners, client, threads.ownerExecutors(), metrics);
         copyServer = new CopyServer(registry, resources);
         preloader = new CachePreloader(registry, resources);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
@@ -200,6 +189,12 @@ public final class LookupService implements AutoCloseable {
     /** See {@link BarrierPrefetcher#isBarrierPushed}. */
     public OperatorFactory createJoinFactory(
             PlanNode.LookupJoin node, FragmentContext fragment, boolean isBarrierPushed) {
+        CpuAccount account = fragment.cpuAccount();
+        return createJoinFactory(node, account.getWorkload(), account.getSubmissionNanos(), isBarrierPushed);
+    }
+
+    OperatorFactory createJoinFactory(
+            PlanNode.LookupJoin node, Workload workload, long submissionNanos, boolean isBarrierPushed) {
         if (client.shardQueues().isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.LOOKUP_FAILED,
@@ -209,9 +204,8 @@ public final class LookupService implements AutoCloseable {
         }
         Duration maxStaleness =
                 maxStalenessByTable.getOrDefault(node.tableName().toLowerCase(Locale.ROOT), Duration.ZERO);
-        long freshNanos = fragment.cpuAccount().getSubmissionNanos() - maxStaleness.toNanos();
+        long freshNanos = submissionNanos - maxStaleness.toNanos();
         Projection projection = createProjection(node);
-        Workload workload = fragment.cpuAccount().getWorkload();
         CacheLease lease = new CacheLease(registry, projection, freshNanos, Submission.from(workload), isBarrierPushed);
         KeyDemand demand = demandHistory.openDemand(workload, projection);
         // An owner would serve such a key to one worker. In a small cluster, it saves the store a second read for other
@@ -241,15 +235,12 @@ public final class LookupService implements AutoCloseable {
     /** Frees the caches, each when its last join has closed. */
     @Override
     public void close() {
-        timer.shutdownNow();
-        feedExecutor.shutdownNow();
-        copyExecutor.shutdownNow();
-        server.close();
+        threads.shutdown().run();
         client.source().close();
         registry.close();
     }
 
-    void registerHandlers(Transport transport) {
+    void registerHandlers(HandlerRegistry transport) {
         transport.registerHandler(
                 OwnerProtocol.GET_ROWS,
                 (_, request, _) -> server.serveRows(request).thenApply(Response::of));

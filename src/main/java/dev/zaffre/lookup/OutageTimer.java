@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ZaffreException;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ final class OutageTimer {
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final String NO_RESPONSE = "no response";
 
+    private final EventClock clock;
     /** Increases with each response. An attempt that began before the last response says nothing about the shard. */
     @GuardedBy("this")
     private long responseCount;
@@ -30,20 +32,27 @@ final class OutageTimer {
     private long failureCount;
 
     @GuardedBy("this")
-    private long nextRetryNanos = System.nanoTime();
+    private long nextRetryNanos;
 
     @GuardedBy("this")
     private long startNanos;
 
     /** When the measurement ends unless an attempt is in flight. */
     @GuardedBy("this")
-    private long expiryNanos = System.nanoTime();
+    private long expiryNanos;
 
     @GuardedBy("this")
-    private long nextProbeNanos = System.nanoTime();
+    private long nextProbeNanos;
 
     @GuardedBy("this")
     private String lastError = NO_RESPONSE;
+
+    OutageTimer(EventClock clock) {
+        this.clock = clock;
+        nextRetryNanos = clock.getNanos();
+        expiryNanos = clock.getNanos();
+        nextProbeNanos = clock.getNanos();
+    }
 
     /** Returns a future like {@code attempt}, which completes after the outcome is recorded. A refusal is a response. */
     <T> CompletableFuture<T> trackAttempt(CompletableFuture<T> attempt) {
@@ -54,7 +63,7 @@ final class OutageTimer {
 
     /** Returns the duration of the current outage, or 0. */
     synchronized long getElapsedNanos() {
-        return isRunning() ? System.nanoTime() - startNanos : 0;
+        return isRunning() ? clock.getNanos() - startNanos : 0;
     }
 
     /** Returns whether so many attempts have failed since the last response that retries are paced. */
@@ -68,7 +77,7 @@ final class OutageTimer {
 
     /** Returns whether it is the caller's turn to test whether the outage has ended. */
     synchronized boolean tryStartProbe() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         if (nowNanos - nextProbeNanos < 0) {
             return false;
         }
@@ -78,7 +87,7 @@ final class OutageTimer {
 
     /** Returns whether the caller may repeat a failed attempt now. */
     synchronized boolean tryStartRetry() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         if (failureCount >= MAX_UNPACED_FAILURE_COUNT && nowNanos - nextRetryNanos < 0) {
             return false;
         }
@@ -88,12 +97,12 @@ final class OutageTimer {
 
     @GuardedBy("this")
     private boolean isRunning() {
-        return inFlightCount > 0 || System.nanoTime() - expiryNanos < 0;
+        return inFlightCount > 0 || clock.getNanos() - expiryNanos < 0;
     }
 
     private synchronized long recordStart() {
         if (!isRunning()) {
-            startNanos = System.nanoTime();
+            startNanos = clock.getNanos();
         }
         inFlightCount++;
         return responseCount;
@@ -105,12 +114,12 @@ final class OutageTimer {
             responseCount++;
             inFlightCount = 0;
             failureCount = 0;
-            expiryNanos = System.nanoTime();
+            expiryNanos = clock.getNanos();
         } else if (earlierResponseCount == responseCount) {
             lastError = failure.getMessage();
             inFlightCount--;
             failureCount++;
-            expiryNanos = System.nanoTime() + MAX_IDLE_NANOS;
+            expiryNanos = clock.getNanos() + MAX_IDLE_NANOS;
         }
     }
 }

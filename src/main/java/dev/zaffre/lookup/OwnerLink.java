@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
@@ -43,8 +44,8 @@ final class OwnerLink {
 
     private record Call(CompletableFuture<?> response, boolean isInteractive, long sendNanos) {}
 
+    private final EventClock clock;
     private final Supplier<Connection> connection;
-    private final ScheduledExecutorService scheduler;
     private final long minPingTimeoutNanos;
 
     /** Whether so many other owners are late too that the cause is overload, which the fallback of large joins would increase. */
@@ -61,20 +62,22 @@ final class OwnerLink {
     /** A response of a worker or of the store is late after this time. */
     private volatile long lateNanos;
 
-    private volatile long lastPingNanos = System.nanoTime();
-    private volatile long lastRowsNanos = System.nanoTime();
+    private volatile long lastPingNanos;
+    private volatile long lastRowsNanos;
     private volatile long checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
 
     OwnerLink(
             Supplier<Connection> connection,
-            ScheduledExecutorService scheduler,
+            EventClock clock,
             BooleanSupplier isOverloaded,
             Duration minPingTimeout) {
+        this.clock = clock;
+        lastPingNanos = clock.getNanos();
+        lastRowsNanos = clock.getNanos();
         minPingTimeoutNanos = minPingTimeout.toNanos();
         lateNanos = minPingTimeoutNanos;
         this.isOverloaded = isOverloaded;
         this.connection = connection;
-        this.scheduler = scheduler;
     }
 
     boolean isPinging() {
@@ -83,7 +86,7 @@ final class OwnerLink {
 
     /** Returns whether the owner answered its last ping. If not, it is pinged again from time to time. */
     boolean checkAvailability() {
-        if (!isAvailable && System.nanoTime() - lastPingNanos > RECOVERY_INTERVAL_NANOS) {
+        if (!isAvailable && clock.getNanos() - lastPingNanos > RECOVERY_INTERVAL_NANOS) {
             scheduleCheck();
         }
         return isAvailable;
@@ -101,13 +104,13 @@ final class OwnerLink {
                 : CALL_TIMEOUT;
         CompletableFuture<OwnerProtocol.Rows> response =
                 connection.get().call(OwnerProtocol.GET_ROWS, request, priority, timeout);
-        Call call = new Call(response, request.priority().isInteractive(), System.nanoTime());
+        Call call = new Call(response, request.priority().isInteractive(), clock.getNanos());
         calls.add(call);
         scheduleCheck();
         return response.whenComplete((_, failure) -> {
             calls.remove(call);
             if (failure == null) {
-                lastRowsNanos = System.nanoTime();
+                lastRowsNanos = clock.getNanos();
                 // A prompt response ends the backoff.
                 if (lastRowsNanos - call.sendNanos() < MIN_CHECK_INTERVAL_NANOS) {
                     checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
@@ -123,12 +126,12 @@ final class OwnerLink {
 
     private void scheduleCheck() {
         if (isChecking.compareAndSet(false, true)) {
-            var _ = scheduler.schedule(this::checkOwner, checkIntervalNanos, TimeUnit.NANOSECONDS);
+            var _ = clock.schedule(Duration.ofNanos(checkIntervalNanos), this::checkOwner);
         }
     }
 
     private void checkOwner() {
-        long lastCheckNanos = System.nanoTime() - checkIntervalNanos;
+        long lastCheckNanos = clock.getNanos() - checkIntervalNanos;
         if (isAvailable
                 && (lastRowsNanos - lastCheckNanos > 0
                         || calls.stream().allMatch(call -> call.sendNanos() - lastCheckNanos > 0))) {
@@ -144,7 +147,8 @@ final class OwnerLink {
                 OwnerProtocol.PING,
                 new OwnerProtocol.Ping(2 * lateNanos),
                 Duration.ofNanos(timeoutNanos + MAX_OVERLOAD_NANOS));
-        Future<?> timer = Timers.scheduleRepeatedly(scheduler, Duration.ofNanos(timeoutNanos), () -> {
+        Duration interval = Duration.ofNanos(timeoutNanos);
+        Timers.scheduleRepeatedly(clock, interval, interval, ping, () -> {
             long receivedCount = current.getReceivedMessageCount();
             if (messageCount.getAndSet(receivedCount) == receivedCount) {
                 handleSilence(createSilenceError(current));
@@ -152,10 +156,9 @@ final class OwnerLink {
         });
         var _ = ping.whenCompleteAsync(
                 (_, failure) -> {
-                    timer.cancel(false);
                     isPinging = false;
                     isSilent = false;
-                    lastPingNanos = System.nanoTime();
+                    lastPingNanos = clock.getNanos();
                     if (failure == null) {
                         isAvailable = true;
                     } else {
@@ -163,7 +166,7 @@ final class OwnerLink {
                     }
                     finishCheck();
                 },
-                scheduler);
+                clock);
     }
 
     private void handleSilence(ZaffreException failure) {

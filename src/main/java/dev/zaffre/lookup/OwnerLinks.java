@@ -1,12 +1,12 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -16,7 +16,7 @@ final class OwnerLinks {
     private static final int MIN_OVERLOADED_OWNER_COUNT = 2;
 
     private final Function<NodeAddress, Connection> connections;
-    private final ScheduledExecutorService scheduler;
+    private final EventClock clock;
     private final Duration minPingTimeout;
     private final LongAdder fallbackKeyCount;
     private final LongAdder copiedKeyCount;
@@ -25,12 +25,12 @@ final class OwnerLinks {
 
     OwnerLinks(
             Function<NodeAddress, Connection> connections,
-            ScheduledExecutorService scheduler,
+            EventClock clock,
             Metrics metrics,
             Duration minPingTimeout) {
         this.minPingTimeout = minPingTimeout;
         this.connections = connections;
-        this.scheduler = scheduler;
+        this.clock = clock;
         copiedKeyCount =
                 metrics.registerCounter("zaffre_lookup_copied_keys_total", "Keys received in bulk from other workers.");
         fallbackKeyCount = metrics.registerCounter(
@@ -49,7 +49,7 @@ final class OwnerLinks {
         return linksByAddress.computeIfAbsent(
                 address,
                 _ -> new OwnerLink(
-                        () -> connections.apply(address), scheduler, () -> isOverloaded(address), minPingTimeout));
+                        () -> connections.apply(address), clock, () -> isOverloaded(address), minPingTimeout));
     }
 
     Connection connect(NodeAddress address) {

@@ -87,7 +87,7 @@ final class OwnerQueue {
                 int end = Math.min(keyIndexes.length, start + OwnerProtocol.MAX_KEY_COUNT);
                 queuedParts.add(new Part(group, Arrays.copyOfRange(keyIndexes, start, end)));
             }
-            firstKeyNanos = queuedKeyCount == 0 ? System.nanoTime() : firstKeyNanos;
+            firstKeyNanos = queuedKeyCount == 0 ? client.getClock().getNanos() : firstKeyNanos;
             queuedKeyCount += keyIndexes.length;
         }
         sendRequests(/* mayHold= */ true);
@@ -105,7 +105,7 @@ final class OwnerQueue {
     boolean flushOverdueRequests() {
         synchronized (this) {
             if (queuedParts.isEmpty()
-                    || System.nanoTime() - firstKeyNanos < target.priority().getMaxDelayNanos()) {
+                    || client.getClock().getNanos() - firstKeyNanos < target.priority().getMaxDelayNanos()) {
                 return !queuedParts.isEmpty();
             }
             isFlushed = true;
@@ -190,7 +190,7 @@ final class OwnerQueue {
 
     /** Whatever fails is left to the store, which also reports the errors that are its own. */
     private CompletableFuture<?> sendRequest(List<Part> parts) {
-        long sendNanos = System.nanoTime();
+        long sendNanos = client.getClock().getNanos();
         List<Part> sentParts = new ArrayList<>();
         try (MemoryContext memory = client.bufferMemory().createChild()) {
             VectorBuilder keys = new VectorBuilder(cache.getProjection().keyType(), memory);

@@ -28,12 +28,12 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers other workers from this one's cache. Each request is like a query: it needs a barrier, and fetches what it misses. */
-final class OwnerServer implements AutoCloseable {
+final class OwnerServer {
     private final CacheRegistry registry;
     private final OwnerLinks owners;
     private final MemoryContext memory;
     private final LongAdder servedKeyCount;
-    private final Map<KeyPriority, ExecutorService> executorsByPriority;
+    private final Map<KeyPriority, ? extends Executor> executorsByPriority;
     private final ThreadLocal<CacheProber> probers = ThreadLocal.withInitial(CacheProber::createUncounted);
     private final RetryingCall.Policy retryPolicy;
 
@@ -41,27 +41,18 @@ final class OwnerServer implements AutoCloseable {
             CacheRegistry registry,
             OwnerLinks owners,
             StoreClient client,
-            Configuration configuration,
-            Metrics metrics,
-            BooleanSupplier hasInteractiveLoad) {
+            Map<KeyPriority, ? extends Executor> executorsByPriority, Metrics metrics) {
         this.registry = registry;
         this.owners = owners;
         memory = client.bufferMemory();
         retryPolicy = client.retryPolicy();
         servedKeyCount = metrics.registerCounter("zaffre_lookup_served_keys_total", "Keys served to other workers.");
-        int threadCount = Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2);
-        ThreadFactory threads =
-                Thread.ofPlatform().name("zaffre-lookup-owner-", 0).daemon().factory();
-        executorsByPriority = Maps.toMap(
-                EnumSet.allOf(KeyPriority.class),
-                priority -> priority == KeyPriority.BULK
-                        ? new BackgroundExecutor(threadCount, threads, hasInteractiveLoad)
-                        : Executors.newFixedThreadPool(threadCount, threads));
+        this.executorsByPriority = executorsByPriority;
     }
 
     CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
         Executor executor = requireNonNull(executorsByPriority.get(request.priority()));
-        long freshNanos = Ages.toLocalNanos(request.ageNanos());
+        long freshNanos = Ages.toLocalNanos(request.ageNanos(), retryPolicy.clock().getNanos());
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> startCall(request, freshNanos, executor), executor);
     }
@@ -72,11 +63,6 @@ final class OwnerServer implements AutoCloseable {
                 .anyMatch(timer -> timer.getElapsedNanos() > maxSilenceNanos)) {
             throw new ZaffreException(ErrorCode.BUSY, "The lookup store does not answer the owner");
         }
-    }
-
-    @Override
-    public void close() {
-        executorsByPriority.values().forEach(ExecutorService::shutdown);
     }
 
     private CompletableFuture<OwnerProtocol.Rows> startCall(
@@ -159,7 +145,7 @@ final class OwnerServer implements AutoCloseable {
         }
 
         private void checkCache(RowCache cache) {
-            long ageNanos = System.nanoTime() - cache.getFreshness().getCreationNanos();
+            long ageNanos = retryPolicy.clock().getNanos() - cache.getFreshness().getCreationNanos();
             if (cache.getFeed() == null
                     || ageNanos < request.minCacheAgeNanos()
                     || cache.estimateRowBytes() > 4 * OwnerProtocol.MAX_ROW_BYTES) {
@@ -176,7 +162,7 @@ final class OwnerServer implements AutoCloseable {
             List<Integer> expiringRows = new ArrayList<>();
             int hitCount = listExpiringRows(rows, expiringRows);
             long expiringTtlNanos = result.listDependencies().stream()
-                    .mapToLong(group -> group.getExpiryNanos() - System.nanoTime())
+                    .mapToLong(group -> group.getExpiryNanos() - retryPolicy.clock().getNanos())
                     .min()
                     .orElse(0);
 
@@ -188,7 +174,7 @@ final class OwnerServer implements AutoCloseable {
                     Frames.encodeBatch(
                             cache.decodeRows(rows, request.projection().columns(), callMemory), callMemory),
                     hitCount,
-                    cache.getFreshness().getExpiryNanos() - System.nanoTime(),
+                    cache.getFreshness().getExpiryNanos() - retryPolicy.clock().getNanos(),
                     expiringRows,
                     expiringTtlNanos);
         }

@@ -35,17 +35,19 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     private final MemoryContext memory;
     private final Lock writerLock = new ReentrantLock();
     private final ReadWriteLock structureLock = new ReentrantReadWriteLock();
-    private final KeyLog keyLog = new KeyLog(System::nanoTime);
+    private final KeyLog keyLog;
     private final KeyQueue upwardKeys = new KeyQueue(MAX_UPWARD_KEY_COUNT);
     private volatile @Nullable PackedRowTable table;
     private final AtomicInteger pageCount = new AtomicInteger();
     private final AtomicLong bypassCandidateCount = new AtomicLong();
     private volatile boolean isFull;
-    private volatile long lastProbeNanos = System.nanoTime();
+    private volatile long lastProbeNanos;
 
     /** It is closed from the start if the types cannot fit, or if the budget has no page. */
     PackedCache(Projection projection, CacheBudget budget, MemoryPool pool) {
         this.budget = budget;
+        keyLog = new KeyLog(budget::getNanos);
+        lastProbeNanos = budget.getNanos();
         memory = pool.createContext();
         if (supportsTypes(projection) && budget.tryAddMember(this)) {
             pageCount.set(1);
@@ -123,7 +125,7 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
 
     /** Returns the result of {@code reader}, which runs beside other readers and a writer, or false if this is closed. */
     boolean readTable(Predicate<PackedRowTable> reader) {
-        lastProbeNanos = System.nanoTime();
+        lastProbeNanos = budget.getNanos();
         return runLocked(structureLock.readLock(), reader);
     }
 

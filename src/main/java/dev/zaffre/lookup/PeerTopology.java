@@ -163,7 +163,7 @@ public final class PeerTopology {
         return successorIndexes[getSlot(keyHash)];
     }
 
-    /** These serve while the coordinators are lost, cannot reach the store or have an earlier release. */
+    /** These serve while the coordinators are lost or cannot reach the store. */
     private void addWorkerParents(List<Integer> ranking, long[] hashes, int workerIndex, List<NodeAddress> addresses) {
         int rank = ranking.indexOf(workerIndex);
         int relayEnd = hashes.length <= MAX_FLAT_WORKER_COUNT ? hashes.length : getFirstOwnerRank(hashes.length);

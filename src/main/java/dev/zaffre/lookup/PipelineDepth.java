@@ -2,7 +2,7 @@ package dev.zaffre.lookup;
 
 /**
  * The requests in flight that keep busy a store which answers them in turn: its round trip divided by its time for one request. More
- * would only wait ahead of interactive ones. Times are values of System.nanoTime. Not thread-safe.
+ * would only wait ahead of interactive ones. Times are values of the clock. Not thread-safe.
  */
 final class PipelineDepth {
     /** Bulk requests may use three quarters of the depth, and need a margin. */

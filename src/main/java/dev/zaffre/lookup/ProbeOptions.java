@@ -3,7 +3,7 @@ package dev.zaffre.lookup;
 /**
  * What the caller of a probe requires.
  *
- * @param freshNanos the rows must have been current at this System.nanoTime or later
+ * @param freshNanos the rows must have been current at this time or later
  */
 record ProbeOptions(long freshNanos, KeyPriority priority, Route route) {
     /**

@@ -97,12 +97,12 @@ final class RequestPacker {
             open.isFlushed = open.keyCount > 0
                     && (open.isFlushed
                             || isAwaited
-                            || System.nanoTime() - open.firstKeyNanos >= open.priority.getMaxDelayNanos());
+                            || client.getClock().getNanos() - open.firstKeyNanos >= open.priority.getMaxDelayNanos());
             if (!open.isFlushed
                     || (open.lastRequest != null && !open.lastRequest.isStarted())
                     || (isSmall
                             && open.smallInFlightCount >= client.maxSmallRequestCount()
-                            && System.nanoTime() - open.firstKeyNanos < MAX_HOLD_NANOS)) {
+                            && client.getClock().getNanos() - open.firstKeyNanos < MAX_HOLD_NANOS)) {
                 return;
             }
             open.smallInFlightCount += isSmall ? 1 : 0;
@@ -128,7 +128,7 @@ final class RequestPacker {
     private void appendKeys(KeyGroup group, OpenRequest open, int[] keyIndexes, List<StoreRequest> fullRequests) {
         for (int start = 0; start < keyIndexes.length; ) {
             if (open.keyCount == 0) {
-                open.firstKeyNanos = System.nanoTime();
+                open.firstKeyNanos = client.getClock().getNanos();
             }
             int end = Math.min(keyIndexes.length, start + maxKeyCount - open.keyCount);
             open.parts.add(new Part(group, Arrays.copyOfRange(keyIndexes, start, end)));

@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
+import java.util.Random;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -42,18 +44,18 @@ final class RetryingCall<T> {
     record Destination(int shardIndex, Set<String> serverIds) {}
 
     record Policy(
-            ScheduledExecutorService scheduler,
+            EventClock clock, Random random,
             Duration timeout,
             Duration hedgeDelay,
             LongAdder retries,
             LoadingCache<Destination, OutageTimer> outageTimers) {
-        static Policy create(ScheduledExecutorService scheduler, Configuration configuration, LongAdder retries) {
+        static Policy create(EventClock clock, Random random, Configuration configuration, LongAdder retries) {
             return new Policy(
-                    scheduler,
+clock, random,
                     configuration.get(LookupSettings.TIMEOUT),
                     configuration.get(LookupSettings.HEDGE_DELAY),
                     retries,
-                    CacheBuilder.newBuilder().maximumSize(MAX_TIMER_COUNT).build(CacheLoader.from(OutageTimer::new)));
+                    CacheBuilder.newBuilder().maximumSize(MAX_TIMER_COUNT).build(CacheLoader.from(() -> new OutageTimer(clock))));
         }
 
         OutageTimer getOutageTimer(int shardIndex, Set<String> serverIds) {
@@ -84,7 +86,7 @@ final class RetryingCall<T> {
     /**
      * Returns the first successful result. The future fails with LOOKUP_FAILED or MEMORY_LIMIT_EXCEEDED.
      *
-     * @param startNanos the System.nanoTime from which the policy's timeout counts; it may advance
+     * @param startNanos the time from which the policy's timeout counts; it may advance
      * @param attempt makes one attempt, given its timeout, and passes what it sends to {@code outageTimer}
      */
     static <T> CompletableFuture<T> start(
@@ -170,7 +172,7 @@ final class RetryingCall<T> {
     }
 
     private void scheduleRetry(String lastError, long backoffNanos) {
-        long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+        long delayNanos = policy.random().nextLong(backoffNanos / 2, backoffNanos);
         if (getRemainingNanos() <= delayNanos) {
             failWithTimeout(lastError);
         } else if (!result.isDone()) {
@@ -198,15 +200,15 @@ final class RetryingCall<T> {
             }
         };
         try {
-            Future<?> timer = policy.scheduler().schedule(guardedAction, delayNanos, TimeUnit.NANOSECONDS);
-            var _ = result.whenComplete((_, _) -> timer.cancel(false));
+            Runnable cancellation = policy.clock().schedule(Duration.ofNanos(delayNanos), guardedAction);
+            var _ = result.whenComplete((_, _) -> cancellation.run());
         } catch (RejectedExecutionException _) {
             fail("A lookup failed: the worker is stopping");
         }
     }
 
     private long getRemainingNanos() {
-        return startNanos.getAsLong() + policy.timeout().toNanos() - System.nanoTime();
+        return startNanos.getAsLong() + policy.timeout().toNanos() - policy.clock().getNanos();
     }
 
     private void failWithTimeout(String lastError) {

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
@@ -47,6 +48,7 @@ final class RowCache {
     /** More only lengthen the queue of a store that is saturated. */
     private static final int MAX_AWAITED_GROUP_COUNT = 512;
 
+    private final EventClock clock;
     private final StoreClient client;
     private final Projection projection;
     private final CachePartitions partitions;
@@ -69,8 +71,8 @@ final class RowCache {
     private final AtomicInteger awaitedGroupCount = new AtomicInteger();
     private final AtomicLong lastGroupId = new AtomicLong();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
-    private volatile long lastProbeNanos = System.nanoTime();
-    private volatile long lastUseNanos = System.nanoTime();
+    private volatile long lastProbeNanos;
+    private volatile long lastUseNanos;
     private volatile boolean hasTables;
     private volatile double averageStringBytes;
     private volatile boolean hasRefusedRequest;
@@ -81,6 +83,9 @@ final class RowCache {
 
     /** Creates a cache with one reference. {@code feed} is null if it is not tracked. */
     RowCache(CacheResources resources, Projection projection, @Nullable ChangeFeed feed) {
+        clock = resources.client().getClock();
+        lastProbeNanos = clock.getNanos();
+        lastUseNanos = clock.getNanos();
         this.projection = projection;
         this.feed = feed;
         client = resources.client();
@@ -94,9 +99,13 @@ final class RowCache {
             dictionaryMemory.close();
             throw e;
         }
-        freshness = new Freshness(feed != null);
+        freshness = new Freshness(clock.getNanos(), feed != null);
         router = new KeyRouter(resources, this);
         copier = new CacheCopier(resources, this);
+    }
+
+    EventClock getClock() {
+        return clock;
     }
 
     Projection getProjection() {
@@ -168,14 +177,14 @@ final class RowCache {
     }
 
     void recordUse() {
-        lastUseNanos = System.nanoTime();
+        lastUseNanos = clock.getNanos();
     }
 
     synchronized boolean acceptsPushedRows() {
         return sampledRowCount > 0
                 && estimateRowBytes() <= MAX_PUSHED_ROW_BYTES
                 && !hasRefusedRequest
-                && System.nanoTime() - lastUseNanos < MAX_PUSHED_IDLE_NANOS;
+                && clock.getNanos() - lastUseNanos < MAX_PUSHED_IDLE_NANOS;
     }
 
     /** Returns whether {@link #getTable} has been called. */
@@ -280,7 +289,7 @@ final class RowCache {
 
     void recordProbe() {
         partitions.recordProbe();
-        lastProbeNanos = System.nanoTime();
+        lastProbeNanos = clock.getNanos();
     }
 
     long getIdleNanos(long nowNanos) {

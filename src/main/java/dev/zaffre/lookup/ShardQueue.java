@@ -2,6 +2,7 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.EventClock;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
@@ -45,6 +46,7 @@ final class ShardQueue {
 
     private record Permit(Entry entry, long byteCount) {}
 
+    private final EventClock clock;
     /** The permits that any request may use are between these, as {@link #depth} decides. */
     private final int minRequestCount;
 
@@ -92,9 +94,11 @@ final class ShardQueue {
     private final ThrottledAttempts throttledAttempts;
     private final AtomicReference<CompletableFuture<Long>> nextResponse =
             new AtomicReference<>(new CompletableFuture<>());
-    private volatile long lastResponseNanos = System.nanoTime();
+    private volatile long lastResponseNanos;
 
     ShardQueue(int totalRequestCount, long maxByteCount, LookupSource source, RetryingCall.Policy retryPolicy) {
+        clock = retryPolicy.clock();
+        lastResponseNanos = clock.getNanos();
         int minTotalCount =
                 source.answersInTurn() ? Math.min(totalRequestCount, MIN_PIPELINE_DEPTH) : totalRequestCount;
         reservedRequestCount = source.isClustered() ? Math.ceilDiv(minTotalCount, 4) : 0;
@@ -104,12 +108,12 @@ final class ShardQueue {
         depth = new PipelineDepth(minRequestCount, maxRequestCount);
         this.maxByteCount = maxByteCount;
         this.retryPolicy = retryPolicy;
-        bulkLimit = new AdaptiveLimit(minRequestCount, System.nanoTime());
-        throttledAttempts = new ThrottledAttempts(retryPolicy.scheduler());
+        bulkLimit = new AdaptiveLimit(minRequestCount, clock.getNanos());
+        throttledAttempts = new ThrottledAttempts(clock, retryPolicy.random());
     }
 
     void submitRequest(StoreRequest request) {
-        Entry entry = new Entry(request, System.nanoTime(), request.findServerIds());
+        Entry entry = new Entry(request, clock.getNanos(), request.findServerIds());
         synchronized (this) {
             Queue<Entry> entries = switch (request.getPriority()) {
                 case INTERACTIVE -> interactiveEntries;
@@ -124,11 +128,11 @@ final class ShardQueue {
     /** Restarts the timeout of the queued requests, which counts only while the shard answers nothing. */
     void recordResponse(long sendNanos) {
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = clock.getNanos();
             bulkLimit.recordResponse(sendNanos, nowNanos, bulkRequestCount);
             depth.recordResponse(sendNanos, nowNanos);
         }
-        lastResponseNanos = System.nanoTime();
+        lastResponseNanos = clock.getNanos();
         nextResponse.getAndSet(new CompletableFuture<>()).complete(lastResponseNanos);
         throttledAttempts.grantTurn();
     }
@@ -157,7 +161,7 @@ final class ShardQueue {
     }
 
     private <T> CompletableFuture<T> runAttempt(Call<T> call, Duration timeout) {
-        long sendNanos = System.nanoTime();
+        long sendNanos = clock.getNanos();
         CompletableFuture<T> result = new CompletableFuture<>();
         sendAttempt(call, timeout, sendNanos, result);
         return result;
@@ -172,7 +176,7 @@ final class ShardQueue {
                         result.complete(value);
                     } else if (ZaffreException.from(failure).getCode() == ErrorCode.BUSY) {
                         synchronized (this) {
-                            bulkLimit.recordThrottling(sendNanos, System.nanoTime());
+                            bulkLimit.recordThrottling(sendNanos, clock.getNanos());
                         }
                         repeatAttempt(call, failure, result);
                     } else {
@@ -188,7 +192,7 @@ final class ShardQueue {
         var _ = CompletableFuture.completedFuture(call.isInteractive())
                 .thenCompose(isInteractive -> throttledAttempts.awaitTurn(isInteractive, deadlineNanos))
                 .whenComplete((hasTurn, _) -> {
-                    long nowNanos = System.nanoTime();
+                    long nowNanos = clock.getNanos();
                     long remainingNanos = deadlineNanos.getAsLong() - nowNanos;
                     if (Boolean.TRUE.equals(hasTurn) && remainingNanos > 0) {
                         retryPolicy.retries().increment();

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.memory.MemoryContext;
@@ -22,6 +23,10 @@ record StoreClient(
         MemoryContext bufferMemory,
         LookupMetrics metrics) {
 
+    EventClock getClock() {
+        return retryPolicy.clock();
+    }
+
     /** Returns whether a shard is down, which fails nearly every batch. A cluster's failed primary may have few of the keys. */
     boolean isStoreDown() {
         return !source.isClustered()
@@ -30,14 +35,14 @@ record StoreClient(
 
     static StoreClient create(
             LookupSource source,
-            ScheduledExecutorService scheduler,
+            LookupThreads threads,
             Configuration configuration,
             MemoryContext bufferMemory,
             LookupMetrics metrics) {
         int shardCount = source.getShardCount();
         int maxRequestCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_REQUESTS);
         long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
-        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
+        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(threads.timer(), threads.random(), configuration, metrics.retries());
         List<ShardQueue> shardQueues = Stream.generate(
                         () -> new ShardQueue(maxRequestCount, maxByteCount / shardCount, source, retryPolicy))
                 .limit(shardCount)

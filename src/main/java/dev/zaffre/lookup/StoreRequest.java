@@ -115,7 +115,7 @@ final class StoreRequest {
     /** Sends some of this request's keys again, under its permit. */
     private CompletableFuture<Boolean> executeParts(List<Part> remainingParts) {
         StoreRequest remainder = new StoreRequest(client, cache, shardIndex, remainingParts);
-        remainder.execute(System.nanoTime());
+        remainder.execute(client.getClock().getNanos());
         return remainder.completion;
     }
 
@@ -146,7 +146,7 @@ final class StoreRequest {
                     isInteractive(),
                     cache.getFreshness().getCreationNanos(),
                     cache.getServerSetId());
-            long sendNanos = System.nanoTime();
+            long sendNanos = client.getClock().getNanos();
             return outageTimer
                     .trackAttempt(client.source()
                             .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout))

@@ -1,5 +1,8 @@
 package dev.zaffre.lookup;
 
+import java.util.Random;
+import java.time.Duration;
+import dev.zaffre.common.EventClock;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
@@ -26,7 +29,9 @@ final class ThrottledAttempts {
 
     private record Waiter(LongSupplier deadlineNanos, CompletableFuture<Boolean> turn) {}
 
-    private final ScheduledExecutorService scheduler;
+
+    private final EventClock clock;
+    private final Random random;
 
     @GuardedBy("this")
     private final Queue<Waiter> interactiveWaiters = new ArrayDeque<>();
@@ -38,13 +43,15 @@ final class ThrottledAttempts {
     private boolean isTimerScheduled;
 
     @GuardedBy("this")
-    private long nextBulkTurnNanos = System.nanoTime();
+    private long nextBulkTurnNanos;
 
     @GuardedBy("this")
     private long turnCount;
 
-    ThrottledAttempts(ScheduledExecutorService scheduler) {
-        this.scheduler = scheduler;
+    ThrottledAttempts(EventClock clock, Random random) {
+        this.clock = clock;
+        nextBulkTurnNanos = clock.getNanos();
+        this.random = random;
     }
 
     synchronized boolean isEmpty() {
@@ -66,7 +73,7 @@ final class ThrottledAttempts {
             boolean isBulk =
                     interactiveWaiters.isEmpty() || (++turnCount % TURNS_PER_BULK_TURN == 0 && !bulkWaiters.isEmpty());
             waiter = (isBulk ? bulkWaiters : interactiveWaiters).poll();
-            nextBulkTurnNanos = System.nanoTime() + addJitter(BULK_INTERVAL_NANOS);
+            nextBulkTurnNanos = clock.getNanos() + addJitter(BULK_INTERVAL_NANOS);
         }
         if (waiter != null) {
             waiter.turn().complete(true);
@@ -76,7 +83,7 @@ final class ThrottledAttempts {
     @GuardedBy("this")
     private void scheduleTimer() {
         if (!isTimerScheduled && !isEmpty()) {
-            var _ = scheduler.schedule(this::handleTimer, addJitter(INTERACTIVE_INTERVAL_NANOS), TimeUnit.NANOSECONDS);
+            var _ = clock.schedule(Duration.ofNanos(addJitter(INTERACTIVE_INTERVAL_NANOS)), this::handleTimer);
             isTimerScheduled = true;
         }
     }
@@ -85,7 +92,7 @@ final class ThrottledAttempts {
         List<Waiter> expiredWaiters = new ArrayList<>();
         boolean hasTurn;
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = clock.getNanos();
             Iterables.removeIf(
                     Iterables.concat(interactiveWaiters, bulkWaiters),
                     waiter -> nowNanos - waiter.deadlineNanos().getAsLong() >= 0 && expiredWaiters.add(waiter));
@@ -99,7 +106,7 @@ final class ThrottledAttempts {
         }
     }
 
-    private static long addJitter(long nanos) {
-        return ThreadLocalRandom.current().nextLong(nanos / 2, 3 * nanos / 2);
+    private long addJitter(long nanos) {
+        return random.nextLong(nanos / 2, 3 * nanos / 2);
     }
 }

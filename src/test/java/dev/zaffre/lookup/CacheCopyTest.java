@@ -208,46 +208,6 @@ class CacheCopyTest {
     }
 
     @Test
-    void aWorkerOfClusterVersion10GetsRowsThatThisReleaseReadsToo() {
-        try (LookupWorkers workers = startWorkers(2, Map.of("lookup.owner_count", "1"));
-                Transport transport = new Transport(TestNodes.createOptions("earlier", Map.of()), new Metrics());
-                OperatorHarness harness = new OperatorHarness(1024)) {
-            transport.start();
-            checkJoin(workers.getWorker(0), 0, 1_000);
-            LookupFixture receiver = workers.getWorker(1);
-            checkJoin(receiver, 0, 1);
-            RowCache cache = acquireCache(receiver);
-            CopyProtocol.CopyRows request = new CopyProtocol.CopyRows(
-                    cache.getProjection(),
-                    requireNonNull(cache.getServerSetId()),
-                    false,
-                    null,
-                    0,
-                    0,
-                    null,
-                    null,
-                    false,
-                    false);
-
-            CopyProtocol.Copy copy = transport
-                    .connect(workers.getAddress(0))
-                    .call(CopyProtocol.COPY_ROWS, request, Duration.ofMinutes(1))
-                    .join();
-            CopiedRows copied = CopiedRows.decodeRows(
-                    cache,
-                    copy.keyFrame(),
-                    requireNonNull(copy.rows()),
-                    harness.getFragment().memory());
-            new PackedProber(new KeyClaims()).addRows(cache, copied, cache.getChangeSequence(), _ -> {}, false);
-            cache.release();
-
-            assertThat(copy.entries()).isNull();
-            checkJoin(receiver, 0, 1_000);
-            assertThat(receiver.readCounter("zaffre_lookup_cache_misses_total")).isEqualTo(1);
-        }
-    }
-
-    @Test
     void aNewWorkerCopiesTheCacheOfAPeerBeforeItsFirstQuery() {
         int keyCount = 3 * CacheCopier.MIN_MISS_COUNT;
         try (LookupWorkers workers = startWorkers(3, Map.of("lookup.owner_count", "0"));

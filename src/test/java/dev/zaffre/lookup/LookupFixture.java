@@ -68,11 +68,16 @@ final class LookupFixture implements AutoCloseable {
     LookupFixture(FakeStore store, Map<String, String> settings, Transport transport, Duration minPingTimeout) {
         cachePool = new MemoryPool("worker.cache_limit", 64 << 20);
         service = new LookupService(
-                store, transport::connect, new Configuration(settings), metrics, cachePool, minPingTimeout);
+                store, transport::connect, new Configuration(settings), metrics, cachePool, minPingTimeout,
+ hasLoad -> LookupThreads.start(new Configuration(settings), hasLoad));
         service.registerHandlers(transport);
     }
 
     long readCounter(String name) {
+        return readCounter(metrics, name);
+    }
+
+    static long readCounter(Metrics metrics, String name) {
         Matcher sample = Pattern.compile("(?m)^" + name + " (.*)")
                 .matcher(new String(metrics.formatText(), StandardCharsets.UTF_8));
         assertThat(sample.find()).as(name).isTrue();
@@ -157,7 +162,7 @@ final class LookupFixture implements AutoCloseable {
                 ageNanos);
     }
 
-    private static FragmentContext createFragment(OperatorHarness harness, Workload workload) {
+    static FragmentContext createFragment(OperatorHarness harness, Workload workload) {
         FragmentContext fragment = harness.getFragment();
         CpuAccount account = new CpuAccount(workload, workload.interactive() ? WorkClass.INTERACTIVE : WorkClass.BATCH);
         return new FragmentContext(

@@ -3,6 +3,8 @@ package dev.zaffre.lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.SimulatedClock;
+import java.util.Random;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -20,52 +22,48 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RetryingCallTest {
+    private final SimulatedClock clock = new SimulatedClock();
+    private final LongAdder retries = new LongAdder();
+    private final OutageTimer timer = new OutageTimer(clock);
+    private final RetryingCall.Policy policy = RetryingCall.Policy.create(clock, new Random(1), Configuration.DEFAULTS, retries);
+
     @Test
     void callsShareTheirRetriesDuringAnOutageAndAllSucceedAfterIt() {
         AtomicBoolean isAvailable = new AtomicBoolean();
-        LongAdder retries = new LongAdder();
-        OutageTimer timer = new OutageTimer();
         ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "connection refused");
-        try (ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
-            RetryingCall.Policy policy = RetryingCall.Policy.create(scheduler, Configuration.DEFAULTS, retries);
-            long startNanos = System.nanoTime();
-            List<CompletableFuture<String>> results = Stream.generate(() -> RetryingCall.<String>start(
-                            policy,
-                            timer,
-                            System::nanoTime,
-                            _ -> timer.trackAttempt(
-                                    isAvailable.get()
-                                            ? CompletableFuture.completedFuture("row")
-                                            : CompletableFuture.failedFuture(failure))))
-                    .limit(1000)
-                    .toList();
-            long retryCount = CompletableFuture.supplyAsync(
-                            retries::sum, CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, scheduler))
-                    .join();
-            long intervalCount = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / 50;
-            isAvailable.set(true);
+        List<CompletableFuture<String>> results = Stream.generate(() -> RetryingCall.<String>start(
+                        policy,
+                        timer,
+                        clock::getNanos,
+                        _ -> timer.trackAttempt(
+                                isAvailable.get()
+                                        ? CompletableFuture.completedFuture("row")
+                                        : CompletableFuture.failedFuture(failure))))
+                .limit(1000)
+                .toList();
 
-            assertThat(retryCount).isLessThanOrEqualTo(64 + intervalCount);
-            assertThat(results).map(CompletableFuture::join).containsOnly("row");
-        }
+        clock.advanceTime(Duration.ofMillis(100));
+        assertThat(retries.sum()).isBetween(1L, 2L);
+
+        isAvailable.set(true);
+        clock.advanceTime(Duration.ofSeconds(1));
+        assertThat(results).map(CompletableFuture::resultNow).containsOnly("row");
     }
 
     @Test
     void theTimeoutOfTheLastAttemptDoesNotHideTheStoresError() {
-        AtomicLong startNanos = new AtomicLong(System.nanoTime());
+        AtomicLong startNanos = new AtomicLong();
         AtomicBoolean hasReplied = new AtomicBoolean();
-        try (ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
-            RetryingCall.Policy policy = RetryingCall.Policy.create(scheduler, Configuration.DEFAULTS, new LongAdder());
 
-            CompletableFuture<Object> result = RetryingCall.start(policy, new OutageTimer(), startNanos::get, _ -> {
-                if (!hasReplied.getAndSet(true)) {
-                    throw new ZaffreException(ErrorCode.LOOKUP_FAILED, "the server is a replica");
-                }
-                startNanos.addAndGet(-Duration.ofHours(1).toNanos());
-                throw new ZaffreException(ErrorCode.LOOKUP_FAILED, "no response", new TimeoutException());
-            });
+        CompletableFuture<Object> result = RetryingCall.start(policy, timer, startNanos::get, _ -> {
+            if (!hasReplied.getAndSet(true)) {
+                throw new ZaffreException(ErrorCode.LOOKUP_FAILED, "the server is a replica");
+            }
+            startNanos.addAndGet(-Duration.ofHours(1).toNanos());
+            throw new ZaffreException(ErrorCode.LOOKUP_FAILED, "no response", new TimeoutException());
+        });
+        clock.advanceTime(Duration.ofSeconds(1));
 
-            assertThatThrownBy(result::join).hasMessageContaining("the server is a replica");
-        }
+        assertThat(result.exceptionNow()).hasMessageContaining("the server is a replica");
     }
 }

@@ -4,6 +4,8 @@ import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SimulatedClock;
+import java.util.Random;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -35,11 +37,7 @@ class ThrottledStoreTest {
 
     @Test
     void interactiveAttemptsAreRepeatedBeforeEarlierBulkOnes() {
-        ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
-        // The scheduler's only thread is occupied, so no timer grants a turn.
-        var _ = scheduler.submit(() -> scheduler.awaitTermination(1, TimeUnit.HOURS));
-        try {
-            ThrottledAttempts attempts = new ThrottledAttempts(scheduler);
+            ThrottledAttempts attempts = new ThrottledAttempts(new SimulatedClock(), new Random(1));
             List<String> order = new ArrayList<>();
             for (String name : List.of("bulk 1", "bulk 2", "interactive 1", "interactive 2")) {
                 var _ = attempts.awaitTurn(name.startsWith("interactive"), () -> Long.MAX_VALUE)
@@ -49,8 +47,5 @@ class ThrottledStoreTest {
                 attempts.grantTurn();
             }
             assertThat(order).containsExactly("interactive 1", "interactive 2", "bulk 1", "bulk 2");
-        } finally {
-            scheduler.shutdownNow();
-        }
     }
 }

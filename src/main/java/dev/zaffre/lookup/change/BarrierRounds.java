@@ -2,6 +2,8 @@ package dev.zaffre.lookup.change;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import dev.zaffre.common.EventClock;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The barriers that queries wait for. The queries that arrive before a round is sent share it, and rounds are paced, so
  * their rate is bounded whatever the rate of queries. A round to another worker asks only for the changes before the last
- * submission of its queries, which that worker may already have. Times are values of System.nanoTime. Thread-safe.
+ * submission of its queries, which that worker may already have. Times are values of the clock. Thread-safe.
  */
 final class BarrierRounds {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -52,14 +54,14 @@ final class BarrierRounds {
 
     private record SentRound(Round round, long sendNanos) {}
 
-    private final ScheduledExecutorService executor;
+    private final EventClock clock;
     private final BooleanSupplier followsStore;
     private final Consumer<Round> sender;
 
     /** No barrier counts as older, so the first round is always sent. */
-    private final long creationNanos = System.nanoTime();
+    private final long creationNanos;
 
-    private volatile long confirmedNanos = creationNanos - 1;
+    private volatile long confirmedNanos;
 
     @GuardedBy("this")
     private final Deque<SentRound> sentRounds = new ArrayDeque<>();
@@ -68,14 +70,17 @@ final class BarrierRounds {
     private @Nullable Round nextRound;
 
     @GuardedBy("this")
-    private long nextSendNanos = System.nanoTime();
+    private long nextSendNanos;
 
     /** The moving average of the round trips, or 0 before the first. */
     private volatile long latencyNanos;
 
-    /** {@code followsStore} and {@code sender} run on {@code executor}. The latter completes a round that fails. */
-    BarrierRounds(ScheduledExecutorService executor, BooleanSupplier followsStore, Consumer<Round> sender) {
-        this.executor = executor;
+    /** {@code followsStore} and {@code sender} run on {@code clock}. The latter completes a round that fails. */
+    BarrierRounds(EventClock clock, BooleanSupplier followsStore, Consumer<Round> sender) {
+        this.clock = clock;
+        creationNanos = clock.getNanos();
+        confirmedNanos = creationNanos - 1;
+        nextSendNanos = clock.getNanos();
         this.followsStore = followsStore;
         this.sender = sender;
     }
@@ -98,7 +103,7 @@ final class BarrierRounds {
             }
         }
         if (nextRound == null) {
-            var _ = executor.schedule(this::sendRound, computeDelayNanos(), TimeUnit.NANOSECONDS);
+            var _ = clock.schedule(Duration.ofNanos(computeDelayNanos()), this::sendRound);
             nextRound = new Round(barrierNanos, submission, new CompletableFuture<>());
         } else {
             nextRound = nextRound.addQuery(barrierNanos, submission);
@@ -132,7 +137,7 @@ final class BarrierRounds {
     /** The later a parent answers, the fewer rounds it gets, so that overload does not multiply them. */
     @GuardedBy("this")
     private long computeDelayNanos() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         sentRounds.removeIf(sent -> sent.round().result().isDone());
         if (sentRounds.size() < ROUNDS_PER_ROUND_TRIP) {
             return nextSendNanos - nowNanos;
@@ -151,7 +156,7 @@ final class BarrierRounds {
         boolean isToStore = followsStore.getAsBoolean();
         Round round;
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = clock.getNanos();
             Round requested = requireNonNull(nextRound);
             round = isToStore ? new Round(nowNanos, null, requested.result()) : requested;
             nextRound = null;

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.lookup.source.StreamPosition;
 import java.util.List;
@@ -18,6 +19,7 @@ abstract class ChangeCursor {
         CompletableFuture<List<ChangeSet>> readChanges(int skippedCount);
     }
 
+    final EventClock clock;
     private final Consumer<ChangeSet> sink;
     private @Nullable StreamPosition position;
     private String serverSetId = "";
@@ -25,7 +27,8 @@ abstract class ChangeCursor {
     /** Completes when the sink has all changes before {@link #position}. */
     private CompletableFuture<Void> delivery = CompletableFuture.completedFuture(null);
 
-    ChangeCursor(Consumer<ChangeSet> sink) {
+    ChangeCursor(EventClock clock, Consumer<ChangeSet> sink) {
+        this.clock = clock;
         this.sink = sink;
     }
 
@@ -78,7 +81,7 @@ abstract class ChangeCursor {
         }
         if (current != null && (start == null || !start.epoch().equals(current.epoch()))) {
             // Another response has started an epoch, and this one may be from an earlier epoch.
-            return fetchChanges(columns, System.nanoTime(), null);
+            return fetchChanges(columns, clock.getNanos(), null);
         }
         CompletableFuture<List<ChangeSet>> sets = reader == null || start == null || current == null
                 ? CompletableFuture.completedFuture(List.of(ChangeSet.GAP))

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import dev.zaffre.common.EventClock;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>For an attempt on most workers, the coordinators push that answer to their followers, which then request nothing.
  *
  * <p>The feed takes changes from one parent, the active one, and keeps a position at the others. It switches when the active
- * one fails, is late or reports a gap, so only a gap at all empties the caches. Times are values of System.nanoTime.
+ * one fails, is late or reports a gap, so only a gap at all empties the caches. Times are values of the clock.
  * Public methods are thread-safe, and the others run on the executor.
  */
 public final class ChangeFeed {
@@ -76,6 +77,7 @@ public final class ChangeFeed {
         int failureCount;
     }
 
+    private final EventClock clock;
     private final FeedId id;
     private final FeedServices services;
     private final ChangeListener listener;
@@ -84,8 +86,8 @@ public final class ChangeFeed {
     private final SubmissionNotices notices = new SubmissionNotices();
     private final RateLimiter gapWarnings = RateLimiter.create(GAP_WARNINGS_PER_SECOND);
     private final RelayLog log = new RelayLog();
-    private final Followers followers = new Followers();
-    private final PushedBarriers pushedBarriers = new PushedBarriers(this::requestBarrier);
+    private final Followers followers;
+    private final PushedBarriers pushedBarriers;
 
     /** The confirmed submissions of the next push. */
     private final List<Submission> unsentSubmissions = new ArrayList<>();
@@ -100,18 +102,22 @@ public final class ChangeFeed {
 
     private long tickCount;
     private boolean hasBarrier;
-    private volatile long startNanos = System.nanoTime();
+    private volatile long startNanos;
     private volatile boolean isAvailable = true;
     private volatile String serverSetId = "";
 
     public ChangeFeed(FeedId id, FeedServices services, ChangeListener listener) {
+        clock = services.executor();
+        followers = new Followers(clock);
+        pushedBarriers = new PushedBarriers(clock, this::requestBarrier);
+        startNanos = clock.getNanos();
         this.id = id;
         this.services = services;
         this.listener = listener;
         rounds = new BarrierRounds(
-                services.executor(), () -> chooseUpstream(listUpstreams()).isStore(), this::sendRound);
+                clock, () -> chooseUpstream(listUpstreams()).isStore(), this::sendRound);
         switchNanos = rounds.getConfirmedNanos();
-        var _ = Timers.scheduleRepeatedly(services.executor(), Duration.ZERO, POLL_INTERVAL, this::pollParents);
+        Timers.scheduleRepeatedly(clock, Duration.ZERO, POLL_INTERVAL, new CompletableFuture<>(), this::pollParents);
     }
 
     public RecentChanges getRecentChanges() {
@@ -163,7 +169,7 @@ public final class ChangeFeed {
 
     /** Starts the barrier that the workers of a query will need. With {@code isPushed}, the followers get it without asking. */
     public void prefetchBarrier(Submission submission, boolean isPushed) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         notices.addNotice(submission, nowNanos);
         CompletableFuture<Boolean> barrier = requestBarrier(notices.findEarliestNanos(submission, nowNanos), null);
         if (isPushed) {
@@ -173,19 +179,19 @@ public final class ChangeFeed {
                             schedulePush(submission);
                         }
                     },
-                    services.executor());
+                    clock);
         }
     }
 
     public void acceptPush(RelayLog.Push push) {
-        services.executor().execute(() -> applyPush(push));
+        clock.execute(() -> applyPush(push));
     }
 
     /** Answers the worker at the other end of {@code connection}. */
     public CompletableFuture<RelayLog.Suffix> relayChanges(Connection connection, RelayLog.GetChanges request) {
-        long arrivalNanos = System.nanoTime();
+        long arrivalNanos = clock.getNanos();
         request.columns().forEach(column -> requestNanosByColumn.put(column, arrivalNanos));
-        return requestBarrier(Ages.toLocalNanos(request.ageNanos()), request.submission())
+        return requestBarrier(Ages.toLocalNanos(request.ageNanos(), arrivalNanos), request.submission())
                 .thenApplyAsync(
                         isConfirmed -> {
                             if (!isConfirmed) {
@@ -197,14 +203,14 @@ public final class ChangeFeed {
                             followers.recordResponse(connection, request, suffix);
                             return suffix;
                         },
-                        services.executor());
+                        clock);
     }
 
     /** The submissions that one barrier has confirmed share a push. */
     private void schedulePush(Submission submission) {
         unsentSubmissions.add(submission);
         if (unsentSubmissions.size() == 1) {
-            services.executor().execute(() -> {
+            clock.execute(() -> {
                 List<Submission> submissions = List.copyOf(unsentSubmissions);
                 unsentSubmissions.clear();
                 followers.pushChanges(id, log, serverSetId, submissions);
@@ -246,7 +252,7 @@ public final class ChangeFeed {
                 pollPosition(upstream);
             }
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         if (!isSettled) {
             // Any newer barrier of a parent ends an outage, which saves the round trip of a slow store.
             var _ = rounds.joinRound(isAvailable ? nowNanos : rounds.getConfirmedNanos() + 1, null);
@@ -268,7 +274,7 @@ public final class ChangeFeed {
                                 upstream.recordSuspicion();
                             }
                         },
-                        services.executor());
+                        clock);
     }
 
     /** Returns the parents in order of preference. A former parent stays while it is active. */
@@ -334,12 +340,12 @@ public final class ChangeFeed {
     }
 
     private void runUnlessDone(CompletableFuture<Boolean> result, long delayNanos, Runnable action) {
-        Future<?> timer = services.executor().schedule(action, delayNanos, TimeUnit.NANOSECONDS);
-        var _ = result.thenRun(() -> timer.cancel(false));
+        Runnable cancellation = clock.schedule(Duration.ofNanos(delayNanos), action);
+        var _ = result.thenRun(() -> cancellation.run());
     }
 
     private void sendAttempt(Upstream upstream, Round round, Attempts attempts) {
-        long sendNanos = System.nanoTime();
+        long sendNanos = clock.getNanos();
         attempts.askedUpstreams.add(upstream);
         attempts.inFlightCount++;
         services.counters().barriers().increment();
@@ -352,7 +358,7 @@ public final class ChangeFeed {
                                 // The response of a parent that was paused would delay the next hedges.
                                 if (upstream.isStore() || !round.result().isDone()) {
                                     rounds.recordLatency(
-                                            Math.max(System.nanoTime() - sendNanos, upstream.getParentLatencyNanos()));
+                                            Math.max(clock.getNanos() - sendNanos, upstream.getParentLatencyNanos()));
                                 }
                                 acceptBarrier(upstream, round, attempts);
                             } else {
@@ -360,7 +366,7 @@ public final class ChangeFeed {
                                 retryRound(ZaffreException.from(failure), round, attempts);
                             }
                         },
-                        services.executor());
+                        clock);
     }
 
     private void retryRound(ZaffreException failure, Round round, Attempts attempts) {
@@ -454,13 +460,13 @@ public final class ChangeFeed {
         }
         upstreamsByAddress.values().forEach(parent -> parent.trimBacklog(barrierNanos));
         listener.confirmBarrier(barrierNanos);
-        startNanos = hasBarrier ? startNanos : System.nanoTime();
+        startNanos = hasBarrier ? startNanos : clock.getNanos();
         hasBarrier = true;
         isAvailable = true;
         start.complete(true);
         rounds.completeRounds(barrierNanos);
         if (isSwitch) {
-            switchNanos = System.nanoTime();
+            switchNanos = clock.getNanos();
             var _ = rounds.joinRound(switchNanos, null);
             pushedBarriers.stopWaiting();
         }

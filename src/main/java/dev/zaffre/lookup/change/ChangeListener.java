@@ -16,6 +16,6 @@ public interface ChangeListener {
     /** Any key may have changed. */
     void applyGap();
 
-    /** Every change that the store confirmed before the System.nanoTime {@code barrierNanos} has been applied. */
+    /** Every change that the store confirmed before the time {@code barrierNanos} has been applied. */
     void confirmBarrier(long barrierNanos);
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.source.LookupSource;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 /**
  * What the feeds of a worker share.
  *
- * @param executor has one thread, to which the state of the feeds is confined
+ * @param executor has the time, and one thread, to which the state of the feeds is confined
  * @param parents gives the workers to follow, in order of preference; an empty address stands for the store
  * @param timeout see {@code lookup.timeout}
  */
@@ -24,7 +25,7 @@ public record FeedServices(
         LookupSource source,
         Function<NodeAddress, Connection> connections,
         Supplier<List<Optional<NodeAddress>>> parents,
-        ScheduledExecutorService executor,
+        EventClock executor,
         MemoryContext memory,
         Duration timeout,
         Counters counters) {

@@ -1,5 +1,7 @@
 package dev.zaffre.lookup.change;
 
+import java.util.LinkedHashMap;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.transport.Connection;
 import java.util.HashMap;
@@ -17,7 +19,12 @@ final class Followers {
 
     private record Follower(StreamPosition position, long requestNanos) {}
 
-    private final Map<Connection, Follower> followersByConnection = new HashMap<>();
+    private final EventClock clock;
+    private final Map<Connection, Follower> followersByConnection = new LinkedHashMap<>();
+
+    Followers(EventClock clock) {
+        this.clock = clock;
+    }
 
     /** A request without a start comes from a worker that only keeps a position here. */
     void recordResponse(Connection connection, RelayLog.GetChanges request, RelayLog.Suffix suffix) {
@@ -25,12 +32,12 @@ final class Followers {
         if (start == null) {
             followersByConnection.remove(connection);
         } else {
-            followersByConnection.put(connection, new Follower(suffix.end(), System.nanoTime()));
+            followersByConnection.put(connection, new Follower(suffix.end(), clock.getNanos()));
         }
     }
 
     void removeSilentFollowers() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         followersByConnection.values().removeIf(follower -> nowNanos - follower.requestNanos() > MAX_SILENCE_NANOS);
     }
 

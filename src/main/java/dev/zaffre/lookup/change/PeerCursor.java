@@ -20,7 +20,7 @@ final class PeerCursor extends ChangeCursor {
     /** A parent whose own barriers have stalled for this long answers no request for its position. */
     private static final long MAX_POSITION_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** The changes before {@code position} happened before the System.nanoTime {@code arrivalNanos}. */
+    /** The changes before {@code position} happened before the time {@code arrivalNanos}. */
     private record Checkpoint(StreamPosition position, String serverSetId, long arrivalNanos) {}
 
     private final FeedServices services;
@@ -32,7 +32,7 @@ final class PeerCursor extends ChangeCursor {
     private CompletableFuture<Void> catchUpResponse = CompletableFuture.completedFuture(null);
 
     PeerCursor(FeedServices services, FeedId id, NodeAddress address, Consumer<ChangeSet> sink) {
-        super(sink);
+        super(services.executor(), sink);
         this.services = services;
         this.id = id;
         this.address = address;
@@ -52,7 +52,7 @@ final class PeerCursor extends ChangeCursor {
                         suffix -> {
                             // A slow store's barriers would never reach a checkpoint that each poll replaces.
                             if (checkpoint == null || !hasSameEpoch(checkpoint.position(), suffix.end())) {
-                                checkpoint = new Checkpoint(suffix.end(), suffix.serverSetId(), System.nanoTime());
+                                checkpoint = new Checkpoint(suffix.end(), suffix.serverSetId(), clock.getNanos());
                             }
                         },
                         services.executor());
@@ -95,7 +95,7 @@ final class PeerCursor extends ChangeCursor {
             @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission) {
         int maxByteCount = inFlightCount == 0 ? 0 : MAX_OVERLAPPING_BYTE_COUNT;
         return callParent(new RelayLog.GetChanges(
-                id, start, columns, System.nanoTime() - barrierNanos, submission, maxByteCount));
+                id, start, columns, clock.getNanos() - barrierNanos, submission, maxByteCount));
     }
 
     private CompletableFuture<Void> callParent(RelayLog.GetChanges request) {
@@ -117,7 +117,7 @@ final class PeerCursor extends ChangeCursor {
         return catchUpResponse.thenComposeAsync(
                 _ -> hasReached(suffix.end())
                         ? acceptSuffix(request, suffix)
-                        : fetchChanges(request.columns(), System.nanoTime(), null),
+                        : fetchChanges(request.columns(), clock.getNanos(), null),
                 services.executor());
     }
 

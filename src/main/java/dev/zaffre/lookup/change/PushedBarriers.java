@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import dev.zaffre.common.EventClock;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class PushedBarriers {
 
     private record Waiter(long nanos, Submission submission, long startNanos, CompletableFuture<Boolean> result) {}
 
+    private final EventClock clock;
     private final BiFunction<Long, Submission, CompletableFuture<Boolean>> requester;
 
     /** Every change before each of these submissions has been applied. */
@@ -36,7 +38,8 @@ final class PushedBarriers {
     private final List<Waiter> waiters = new ArrayList<>();
 
     /** {@code requester} is {@link ChangeFeed#requestBarrier}. */
-    PushedBarriers(BiFunction<Long, Submission, CompletableFuture<Boolean>> requester) {
+    PushedBarriers(EventClock clock, BiFunction<Long, Submission, CompletableFuture<Boolean>> requester) {
+        this.clock = clock;
         this.requester = requester;
     }
 
@@ -49,7 +52,7 @@ final class PushedBarriers {
     CompletableFuture<Boolean> awaitPush(long nanos, Submission submission) {
         synchronized (this) {
             if (expectedClockIds.contains(submission.clockId()) && !isConfirmed(submission)) {
-                waiters.add(new Waiter(nanos, submission, System.nanoTime(), new CompletableFuture<>()));
+                waiters.add(new Waiter(nanos, submission, clock.getNanos(), new CompletableFuture<>()));
                 return waiters.getLast().result();
             }
         }
@@ -72,7 +75,7 @@ final class PushedBarriers {
     }
 
     synchronized boolean hasLateWaiter(long timeoutNanos) {
-        return !waiters.isEmpty() && System.nanoTime() - waiters.getFirst().startNanos() > timeoutNanos;
+        return !waiters.isEmpty() && clock.getNanos() - waiters.getFirst().startNanos() > timeoutNanos;
     }
 
     /** Makes the waiting queries request their barriers, and later ones too until the next push. */

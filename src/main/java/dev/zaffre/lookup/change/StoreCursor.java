@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import java.time.Duration;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
@@ -31,21 +32,25 @@ final class StoreCursor extends ChangeCursor {
     private static final int MAX_ROWS_PER_SECOND = 10_000;
 
     /** The barrier waits for the rows no longer than this. */
-    private static final long MAX_READ_MILLIS = 200;
+    private static final Duration MAX_READ_DURATION = Duration.ofMillis(200);
 
     private final FeedServices services;
     private final FeedId id;
     private final int shardIndex;
     private final long subscriberId = ThreadLocalRandom.current().nextLong();
-    private final RateLimiter rowLimiter = RateLimiter.create(MAX_ROWS_PER_SECOND);
+
+    /** When the rows that were read so far fit {@link #MAX_ROWS_PER_SECOND}. */
+    private long nextReadNanos;
 
     /** A new topology of the store starts an epoch, so a topology that was confirmed after this time is current. */
-    private long epochNanos = System.nanoTime();
+    private long epochNanos;
 
     StoreCursor(FeedServices services, FeedId id, int shardIndex, Consumer<ChangeSet> sink) {
-        super(sink);
+        super(services.executor(), sink);
         this.services = services;
         this.id = id;
+        epochNanos = clock.getNanos();
+        nextReadNanos = epochNanos;
         this.shardIndex = shardIndex;
     }
 
@@ -68,7 +73,7 @@ final class StoreCursor extends ChangeCursor {
         }
         Batch keys = changes.keys();
         if (keys == null) {
-            epochNanos = System.nanoTime();
+            epochNanos = clock.getNanos();
             return acceptResponse(request.start(), request.columns(), barrier, changes.serverSetId(), null);
         }
         return acceptResponse(request.start(), request.columns(), barrier, changes.serverSetId(), skippedCount -> {
@@ -92,9 +97,10 @@ final class StoreCursor extends ChangeCursor {
                 return CompletableFuture.completedFuture(
                         List.of(new ChangeSet(keyFrame, columns, Frames.encodeBatch(rows, memory))));
             }
-            if (keyCount <= services.source().getMaxKeyCount() && rowLimiter.tryAcquire(keyCount)) {
-                return readRows(keys, columns, serverSetId)
-                        .orTimeout(MAX_READ_MILLIS, TimeUnit.MILLISECONDS)
+            if (keyCount <= services.source().getMaxKeyCount() && tryReserveRows(keyCount)) {
+                CompletableFuture<byte[]> read = readRows(keys, columns, serverSetId).copy();
+                clock.runOnTimeout(read, MAX_READ_DURATION, () -> read.cancel(false));
+                return read
                         .handleAsync(
                                 (rowFrame, failure) -> List.of(
                                         failure == null
@@ -111,6 +117,17 @@ final class StoreCursor extends ChangeCursor {
         return CompletableFuture.completedFuture(sets);
     }
 
+    /** An idle period saves up the rows of one second. */
+    private boolean tryReserveRows(int rowCount) {
+        long idleNanos = clock.getNanos() - nextReadNanos;
+        if (idleNanos < 0) {
+            return false;
+        }
+        long secondNanos = TimeUnit.SECONDS.toNanos(1);
+        nextReadNanos += Math.max(0, idleNanos - secondNanos) + secondNanos * rowCount / MAX_ROWS_PER_SECOND;
+        return true;
+    }
+
     private CompletableFuture<byte[]> readRows(Batch keys, List<Column> columns, String serverSetId) {
         MemoryContext memory = services.memory().createChild();
         Projection projection = new Projection(id.tableName(), id.keyType(), columns);
@@ -123,12 +140,12 @@ final class StoreCursor extends ChangeCursor {
     }
 
     /** A set has no expiry times, so the keys of such rows are only invalidated. */
-    private static Batch omitExpiringRows(LookupResult result, MemoryContext memory) {
+    private Batch omitExpiringRows(LookupResult result, MemoryContext memory) {
         long[] expiryNanos = result.expiryNanos();
         if (expiryNanos == null) {
             return result.rows();
         }
-        long horizonNanos = System.nanoTime() + TimeUnit.DAYS.toNanos(3650);
+        long horizonNanos = clock.getNanos() + TimeUnit.DAYS.toNanos(3650);
         VectorBuilder statuses = new VectorBuilder(Type.INTEGER, memory);
         for (int row = 0; row < expiryNanos.length; row++) {
             statuses.appendLong(expiryNanos[row] - horizonNanos < 0 ? LookupResult.UNPROCESSED : result.getStatus(row));

@@ -5,7 +5,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** When a worker has learned of the latest submissions from their coordinators. Times are values of System.nanoTime. Thread-safe. */
+/** When a worker has learned of the latest submissions from their coordinators. Times are values of the clock. Thread-safe. */
 final class SubmissionNotices {
     private static final int MAX_NOTICE_COUNT = 256;
 

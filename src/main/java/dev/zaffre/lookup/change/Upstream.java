@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
@@ -23,17 +24,19 @@ final class Upstream {
 
     private record Entry(ChangeSet set, long arrivalNanos) {}
 
+    private final EventClock clock;
     private final List<ChangeCursor> cursors;
     private final Deque<Entry> backlog = new ArrayDeque<>();
     private boolean isSuspected;
 
     Upstream(FeedServices services, FeedId id, Optional<NodeAddress> address, BiConsumer<Upstream, ChangeSet> sink) {
+        clock = services.executor();
         Consumer<ChangeSet> cursorSink = set -> {
             boolean isFull = backlog.size() == MAX_BACKLOG_SET_COUNT;
             if (isFull) {
                 backlog.clear();
             }
-            backlog.add(new Entry(isFull ? ChangeSet.GAP : set.withoutRows(), System.nanoTime()));
+            backlog.add(new Entry(isFull ? ChangeSet.GAP : set.withoutRows(), clock.getNanos()));
             sink.accept(this, set);
         };
         cursors = address.isPresent()
@@ -54,7 +57,7 @@ final class Upstream {
     CompletableFuture<Void> fetchPosition() {
         return cursors.getFirst() instanceof PeerCursor peer
                 ? peer.fetchCheckpoint()
-                : fetchChanges(List.of(), System.nanoTime(), null);
+                : fetchChanges(List.of(), clock.getNanos(), null);
     }
 
     /** Returns the cursor at this parent if it has sent {@code push}. */

@@ -2,6 +2,7 @@ package dev.zaffre.lookup.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SimulatedClock;
 import com.google.common.reflect.Reflection;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Metrics;
@@ -31,13 +32,13 @@ final class UpstreamTest {
                         : CompletableFuture.completedFuture(
                                 new Changes(new StreamPosition(UUID.randomUUID().toString(), 0), null, null, "")));
         List<ChangeSet> receivedSets = new ArrayList<>();
-        try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
-                MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+        SimulatedClock clock = new SimulatedClock();
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             FeedServices services = new FeedServices(
                     store,
                     null,
                     List::of,
-                    executor,
+clock,
                     memory,
                     Duration.ofMinutes(1),
                     FeedServices.Counters.register(new Metrics()));
@@ -45,7 +46,8 @@ final class UpstreamTest {
                     services, new FeedId("profile", Type.BIGINT), Optional.empty(), (_, set) -> receivedSets.add(set));
 
             for (int barrier = 0; barrier < 3; barrier++) {
-                upstream.fetchPosition().join();
+                var _ = upstream.fetchPosition();
+ clock.advanceTime(Duration.ZERO);
             }
 
             assertThat(receivedSets).hasSize(3).allMatch(ChangeSet::isGap);
