@@ -2,16 +2,15 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
-import java.time.Duration;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
 import dev.zaffre.lookup.CopySource.Checkpoint;
 import dev.zaffre.lookup.CopySource.Role;
 import dev.zaffre.transport.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

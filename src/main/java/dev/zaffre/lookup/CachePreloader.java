@@ -1,12 +1,11 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
-import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

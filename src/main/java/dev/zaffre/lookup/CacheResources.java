@@ -1,7 +1,7 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.common.EventClock;
+import dev.zaffre.memory.MemoryPool;
 
 /** What all caches of a worker share. {@code copyExecutor} has one thread, to which {@code copyProber} is confined. */
 record CacheResources(

@@ -2,7 +2,6 @@ package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.table.PackedKeys;

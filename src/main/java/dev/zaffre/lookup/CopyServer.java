@@ -9,19 +9,16 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.CopyProtocol.Copy;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
 import dev.zaffre.lookup.CopyProtocol.Entries;
-import dev.zaffre.lookup.CopyProtocol.KnownCodes;
 import dev.zaffre.lookup.CopyProtocol.Position;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.Frames;
 import dev.zaffre.lookup.table.PackedRowTable;
-import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link CacheCopier} of another worker with cached rows. It never waits for a missing one. */
@@ -55,7 +52,8 @@ final class CopyServer {
     }
 
     CompletableFuture<Response<Copy>> serveCopy(Connection caller, CopyRows request) {
-        long freshNanos = Ages.toLocalNanos(request.ageNanos(), resources.copyExecutor().getNanos());
+        long freshNanos =
+                Ages.toLocalNanos(request.ageNanos(), resources.copyExecutor().getNanos());
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> awaitBarrier(caller, request, freshNanos), resources.copyExecutor());
     }
@@ -93,7 +91,8 @@ final class CopyServer {
             if (encoder.getHitCount() == 0) {
                 return progress.createEmptyResponse();
             }
-            Response<Entries> entries = encoder.encodeEntries(cache, hitKeys, request.projection(), request.knownCodes(), memory);
+            Response<Entries> entries =
+                    encoder.encodeEntries(cache, hitKeys, request.projection(), request.knownCodes(), memory);
             return new Response<>(progress.createCopy(entries.header()), entries.payload());
         }
     }

@@ -7,7 +7,6 @@ import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.CopyProtocol.Copy;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
-import dev.zaffre.lookup.CopyProtocol.Entries;
 import dev.zaffre.lookup.CopyProtocol.Position;
 import dev.zaffre.lookup.change.Frames;
 import dev.zaffre.lookup.table.ScanPosition;
@@ -113,7 +112,9 @@ final class CopySource {
      * @param listener runs when a response has arrived. The source can prepare the next one while this is stored.
      */
     void requestRows(Checkpoint checkpoint, boolean offersRows, Consumer<CopySource> listener) {
-        if (isInFlight || (isLost && cache.getClock().getNanos() - responseNanos < RETRY_INTERVAL_NANOS) || !cache.tryRetain()) {
+        if (isInFlight
+                || (isLost && cache.getClock().getNanos() - responseNanos < RETRY_INTERVAL_NANOS)
+                || !cache.tryRetain()) {
             return;
         }
         isInFlight = true;

@@ -72,7 +72,11 @@ final class EntryEncoder {
         }
         Batch batch = new Batch(hitCount, List.of(hitKeys, new Vector(Type.BIGINT, words, null, null)));
         return new Response<>(
-                new Entries(cacheId, hitCount, fields, cache.getFreshness().getExpiryNanos() - cache.getClock().getNanos()),
+                new Entries(
+                        cacheId,
+                        hitCount,
+                        fields,
+                        cache.getFreshness().getExpiryNanos() - cache.getClock().getNanos()),
                 Payloads.copyOf(new BatchEncoder(memory).encode(batch).asSegment()));
     }
 

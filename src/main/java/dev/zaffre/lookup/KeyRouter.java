@@ -1,15 +1,14 @@
 package dev.zaffre.lookup;
 
-import java.time.Duration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.table.PartitionedKeys;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -134,7 +133,8 @@ final class KeyRouter {
 
     private void scheduleTimer() {
         if (isTimerScheduled.compareAndSet(false, true)) {
-            var _ = client.getClock().schedule(Duration.ofNanos(KeyPriority.INTERACTIVE.getMaxDelayNanos()), this::handleTimer);
+            var _ = client.getClock()
+                    .schedule(Duration.ofNanos(KeyPriority.INTERACTIVE.getMaxDelayNanos()), this::handleTimer);
         }
     }
 

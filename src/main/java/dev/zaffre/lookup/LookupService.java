@@ -1,18 +1,16 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.execution.CpuAccount;
-import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
-import dev.zaffre.execution.ThreadPriorities;
 import dev.zaffre.lookup.change.FeedServices;
 import dev.zaffre.lookup.change.RelayLog;
 import dev.zaffre.lookup.change.Submission;
@@ -22,6 +20,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
@@ -29,8 +28,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -71,7 +68,7 @@ public final class LookupService implements AutoCloseable {
                 metrics,
                 cachePool,
                 OwnerLink.MIN_PING_TIMEOUT,
- hasLoad -> LookupThreads.start(configuration, hasLoad));
+                hasLoad -> LookupThreads.start(configuration, hasLoad));
         registerHandlers(transport);
     }
 
@@ -86,7 +83,7 @@ public final class LookupService implements AutoCloseable {
                 metrics,
                 cachePool,
                 OwnerLink.MIN_PING_TIMEOUT,
- hasLoad -> LookupThreads.start(configuration, hasLoad));
+                hasLoad -> LookupThreads.start(configuration, hasLoad));
     }
 
     /** {@code threadStarter} receives the test of {@link #setInteractiveLoad}. */
@@ -117,7 +114,7 @@ public final class LookupService implements AutoCloseable {
                 new CachePartitions(budget),
                 hasShare ? cachePool : bufferPool,
                 hasShare ? dictionaryPool : bufferPool,
-threads.copyThread(),
+                threads.copyThread(),
                 new PackedProber(new KeyClaims()));
         registry = new CacheRegistry(
                 resources,
@@ -125,7 +122,7 @@ threads.copyThread(),
                         source,
                         connections,
                         this::listParents,
-threads.feedThread(),
+                        threads.feedThread(),
                         new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit()).createContext(),
                         configuration.get(LookupSettings.TIMEOUT),
                         FeedServices.Counters.register(metrics)));

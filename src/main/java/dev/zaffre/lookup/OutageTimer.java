@@ -1,7 +1,7 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.common.EventClock;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

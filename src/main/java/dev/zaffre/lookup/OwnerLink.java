@@ -1,7 +1,7 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Connection;
@@ -11,8 +11,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -67,10 +65,7 @@ final class OwnerLink {
     private volatile long checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
 
     OwnerLink(
-            Supplier<Connection> connection,
-            EventClock clock,
-            BooleanSupplier isOverloaded,
-            Duration minPingTimeout) {
+            Supplier<Connection> connection, EventClock clock, BooleanSupplier isOverloaded, Duration minPingTimeout) {
         this.clock = clock;
         lastPingNanos = clock.getNanos();
         lastRowsNanos = clock.getNanos();

@@ -24,10 +24,7 @@ final class OwnerLinks {
     private volatile PeerTopology topology = PeerTopology.ALONE;
 
     OwnerLinks(
-            Function<NodeAddress, Connection> connections,
-            EventClock clock,
-            Metrics metrics,
-            Duration minPingTimeout) {
+            Function<NodeAddress, Connection> connections, EventClock clock, Metrics metrics, Duration minPingTimeout) {
         this.minPingTimeout = minPingTimeout;
         this.connections = connections;
         this.clock = clock;

@@ -105,7 +105,8 @@ final class OwnerQueue {
     boolean flushOverdueRequests() {
         synchronized (this) {
             if (queuedParts.isEmpty()
-                    || client.getClock().getNanos() - firstKeyNanos < target.priority().getMaxDelayNanos()) {
+                    || client.getClock().getNanos() - firstKeyNanos
+                            < target.priority().getMaxDelayNanos()) {
                 return !queuedParts.isEmpty();
             }
             isFlushed = true;

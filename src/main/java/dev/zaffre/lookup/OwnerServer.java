@@ -2,29 +2,21 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Ages;
-import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
-import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.change.Frames;
 import dev.zaffre.lookup.table.LookupRows;
 import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers other workers from this one's cache. Each request is like a query: it needs a barrier, and fetches what it misses. */
@@ -41,7 +33,8 @@ final class OwnerServer {
             CacheRegistry registry,
             OwnerLinks owners,
             StoreClient client,
-            Map<KeyPriority, ? extends Executor> executorsByPriority, Metrics metrics) {
+            Map<KeyPriority, ? extends Executor> executorsByPriority,
+            Metrics metrics) {
         this.registry = registry;
         this.owners = owners;
         memory = client.bufferMemory();
@@ -52,7 +45,8 @@ final class OwnerServer {
 
     CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
         Executor executor = requireNonNull(executorsByPriority.get(request.priority()));
-        long freshNanos = Ages.toLocalNanos(request.ageNanos(), retryPolicy.clock().getNanos());
+        long freshNanos =
+                Ages.toLocalNanos(request.ageNanos(), retryPolicy.clock().getNanos());
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> startCall(request, freshNanos, executor), executor);
     }
@@ -145,7 +139,8 @@ final class OwnerServer {
         }
 
         private void checkCache(RowCache cache) {
-            long ageNanos = retryPolicy.clock().getNanos() - cache.getFreshness().getCreationNanos();
+            long ageNanos =
+                    retryPolicy.clock().getNanos() - cache.getFreshness().getCreationNanos();
             if (cache.getFeed() == null
                     || ageNanos < request.minCacheAgeNanos()
                     || cache.estimateRowBytes() > 4 * OwnerProtocol.MAX_ROW_BYTES) {
@@ -162,7 +157,8 @@ final class OwnerServer {
             List<Integer> expiringRows = new ArrayList<>();
             int hitCount = listExpiringRows(rows, expiringRows);
             long expiringTtlNanos = result.listDependencies().stream()
-                    .mapToLong(group -> group.getExpiryNanos() - retryPolicy.clock().getNanos())
+                    .mapToLong(group ->
+                            group.getExpiryNanos() - retryPolicy.clock().getNanos())
                     .min()
                     .orElse(0);
 

@@ -226,7 +226,9 @@ final class PackedProber {
             return false;
         }
         int keyCount = distinctKeys.numberKeys(packedKeys, missedRows, missCount);
-        return keyCount >= Math.max(MIN_BYPASS_KEY_COUNT, MIN_BYPASS_KEYS_PER_ROW * CacheProber.countKeys(keys, rowCount))
+        return keyCount
+                        >= Math.max(
+                                MIN_BYPASS_KEY_COUNT, MIN_BYPASS_KEYS_PER_ROW * CacheProber.countKeys(keys, rowCount))
                 && !cache.admitBatch();
     }
 

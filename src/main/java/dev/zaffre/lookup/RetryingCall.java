@@ -1,21 +1,18 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.common.EventClock;
-import java.util.Random;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,18 +41,22 @@ final class RetryingCall<T> {
     record Destination(int shardIndex, Set<String> serverIds) {}
 
     record Policy(
-            EventClock clock, Random random,
+            EventClock clock,
+            Random random,
             Duration timeout,
             Duration hedgeDelay,
             LongAdder retries,
             LoadingCache<Destination, OutageTimer> outageTimers) {
         static Policy create(EventClock clock, Random random, Configuration configuration, LongAdder retries) {
             return new Policy(
-clock, random,
+                    clock,
+                    random,
                     configuration.get(LookupSettings.TIMEOUT),
                     configuration.get(LookupSettings.HEDGE_DELAY),
                     retries,
-                    CacheBuilder.newBuilder().maximumSize(MAX_TIMER_COUNT).build(CacheLoader.from(() -> new OutageTimer(clock))));
+                    CacheBuilder.newBuilder()
+                            .maximumSize(MAX_TIMER_COUNT)
+                            .build(CacheLoader.from(() -> new OutageTimer(clock))));
         }
 
         OutageTimer getOutageTimer(int shardIndex, Set<String> serverIds) {
@@ -208,7 +209,9 @@ clock, random,
     }
 
     private long getRemainingNanos() {
-        return startNanos.getAsLong() + policy.timeout().toNanos() - policy.clock().getNanos();
+        return startNanos.getAsLong()
+                + policy.timeout().toNanos()
+                - policy.clock().getNanos();
     }
 
     private void failWithTimeout(String lastError) {

@@ -1,12 +1,12 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.common.EventClock;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.source.LookupResult;

@@ -2,12 +2,12 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.common.EventClock;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.source.LookupSource;
 import java.time.Duration;

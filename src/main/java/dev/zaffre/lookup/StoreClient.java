@@ -1,11 +1,10 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.memory.MemoryContext;
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +41,8 @@ record StoreClient(
         int shardCount = source.getShardCount();
         int maxRequestCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_REQUESTS);
         long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
-        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(threads.timer(), threads.random(), configuration, metrics.retries());
+        RetryingCall.Policy retryPolicy =
+                RetryingCall.Policy.create(threads.timer(), threads.random(), configuration, metrics.retries());
         List<ShardQueue> shardQueues = Stream.generate(
                         () -> new ShardQueue(maxRequestCount, maxByteCount / shardCount, source, retryPolicy))
                 .limit(shardCount)

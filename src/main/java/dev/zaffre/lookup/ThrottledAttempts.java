@@ -1,17 +1,15 @@
 package dev.zaffre.lookup;
 
-import java.util.Random;
-import java.time.Duration;
-import dev.zaffre.common.EventClock;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.EventClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -28,7 +26,6 @@ final class ThrottledAttempts {
     private static final int TURNS_PER_BULK_TURN = 16;
 
     private record Waiter(LongSupplier deadlineNanos, CompletableFuture<Boolean> turn) {}
-
 
     private final EventClock clock;
     private final Random random;

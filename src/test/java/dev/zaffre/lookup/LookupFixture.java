@@ -68,8 +68,13 @@ final class LookupFixture implements AutoCloseable {
     LookupFixture(FakeStore store, Map<String, String> settings, Transport transport, Duration minPingTimeout) {
         cachePool = new MemoryPool("worker.cache_limit", 64 << 20);
         service = new LookupService(
-                store, transport::connect, new Configuration(settings), metrics, cachePool, minPingTimeout,
- hasLoad -> LookupThreads.start(new Configuration(settings), hasLoad));
+                store,
+                transport::connect,
+                new Configuration(settings),
+                metrics,
+                cachePool,
+                minPingTimeout,
+                hasLoad -> LookupThreads.start(new Configuration(settings), hasLoad));
         service.registerHandlers(transport);
     }
 

@@ -86,8 +86,9 @@ class LookupSimulationTest {
         clock.advanceTime(LOAD_DURATION.plusSeconds(10));
 
         assertThat(violations).isEmpty();
-        assertThat(rowCountsByJoin).hasSizeGreaterThan(100).allSatisfy((join, rowCount) -> assertThat(join.result)
-                .isCompletedWithValue(rowCount));
+        assertThat(rowCountsByJoin)
+                .hasSizeGreaterThan(100)
+                .allSatisfy((join, rowCount) -> assertThat(join.result).isCompletedWithValue(rowCount));
         assertThat(sumCounter("zaffre_lookup_cache_hits_total")).isPositive();
     }
 
@@ -119,7 +120,12 @@ class LookupSimulationTest {
 
     private void startNode(NodeAddress address) {
         SimulatedLookupNode node = new SimulatedLookupNode(
-                clock, network.addNode(address.host(), ++startCount), nodesByAddress::get, store, configuration, random);
+                clock,
+                network.addNode(address.host(), ++startCount),
+                nodesByAddress::get,
+                store,
+                configuration,
+                random);
         nodesByAddress.put(address, node);
         if (workers.contains(address)) {
             node.service.setCoordinators(COORDINATORS);
@@ -148,7 +154,9 @@ class LookupSimulationTest {
                 node.close();
                 startNode(address);
             }
-            case 4 -> slowStoreEndNanos = clock.getNanos() + drawDelay(Duration.ofSeconds(1)).toNanos();
+            case 4 ->
+                slowStoreEndNanos =
+                        clock.getNanos() + drawDelay(Duration.ofSeconds(1)).toNanos();
             case 5 -> {
                 store.hasStream = false;
                 clock.schedule(drawDelay(Duration.ofMillis(500)), () -> store.hasStream = true);
@@ -201,7 +209,8 @@ class LookupSimulationTest {
     private void checkRows(NodeAddress address, Batch rows, long[] minVersions) {
         for (int row = 0; row < rows.rowCount(); row++) {
             int key = (int) rows.getColumn(0).getLong(row);
-            long version = rows.getColumn(1).isNull(row) ? -1 : rows.getColumn(1).getLong(row);
+            long version =
+                    rows.getColumn(1).isNull(row) ? -1 : rows.getColumn(1).getLong(row);
             if (version < minVersions[key] || version > versions[key]) {
                 violations.add("%s at %d ms: key %d has version %d, expected %d to %d"
                         .formatted(

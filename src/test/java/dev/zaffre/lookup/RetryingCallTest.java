@@ -1,19 +1,15 @@
 package dev.zaffre.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.zaffre.common.SimulatedClock;
-import java.util.Random;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,7 +21,8 @@ class RetryingCallTest {
     private final SimulatedClock clock = new SimulatedClock();
     private final LongAdder retries = new LongAdder();
     private final OutageTimer timer = new OutageTimer(clock);
-    private final RetryingCall.Policy policy = RetryingCall.Policy.create(clock, new Random(1), Configuration.DEFAULTS, retries);
+    private final RetryingCall.Policy policy =
+            RetryingCall.Policy.create(clock, new Random(1), Configuration.DEFAULTS, retries);
 
     @Test
     void callsShareTheirRetriesDuringAnOutageAndAllSucceedAfterIt() {

@@ -4,17 +4,14 @@ import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.common.SimulatedClock;
-import java.util.Random;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ThrottledStoreTest {
@@ -37,15 +34,15 @@ class ThrottledStoreTest {
 
     @Test
     void interactiveAttemptsAreRepeatedBeforeEarlierBulkOnes() {
-            ThrottledAttempts attempts = new ThrottledAttempts(new SimulatedClock(), new Random(1));
-            List<String> order = new ArrayList<>();
-            for (String name : List.of("bulk 1", "bulk 2", "interactive 1", "interactive 2")) {
-                var _ = attempts.awaitTurn(name.startsWith("interactive"), () -> Long.MAX_VALUE)
-                        .thenRun(() -> order.add(name));
-            }
-            while (!attempts.isEmpty()) {
-                attempts.grantTurn();
-            }
-            assertThat(order).containsExactly("interactive 1", "interactive 2", "bulk 1", "bulk 2");
+        ThrottledAttempts attempts = new ThrottledAttempts(new SimulatedClock(), new Random(1));
+        List<String> order = new ArrayList<>();
+        for (String name : List.of("bulk 1", "bulk 2", "interactive 1", "interactive 2")) {
+            var _ = attempts.awaitTurn(name.startsWith("interactive"), () -> Long.MAX_VALUE)
+                    .thenRun(() -> order.add(name));
+        }
+        while (!attempts.isEmpty()) {
+            attempts.grantTurn();
+        }
+        assertThat(order).containsExactly("interactive 1", "interactive 2", "bulk 1", "bulk 2");
     }
 }

@@ -2,15 +2,14 @@ package dev.zaffre.lookup.change;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import dev.zaffre.common.EventClock;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.EventClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.zaffre.lookup.change;
 
-import dev.zaffre.common.EventClock;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.lookup.source.StreamPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

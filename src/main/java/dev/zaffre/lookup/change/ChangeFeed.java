@@ -1,11 +1,11 @@
 package dev.zaffre.lookup.change;
 
-import dev.zaffre.common.EventClock;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Ages;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +113,7 @@ public final class ChangeFeed {
         this.id = id;
         this.services = services;
         this.listener = listener;
-        rounds = new BarrierRounds(
-                clock, () -> chooseUpstream(listUpstreams()).isStore(), this::sendRound);
+        rounds = new BarrierRounds(clock, () -> chooseUpstream(listUpstreams()).isStore(), this::sendRound);
         switchNanos = rounds.getConfirmedNanos();
         Timers.scheduleRepeatedly(clock, Duration.ZERO, POLL_INTERVAL, new CompletableFuture<>(), this::pollParents);
     }

@@ -1,10 +1,10 @@
 package dev.zaffre.lookup.change;
 
-import java.util.LinkedHashMap;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.transport.Connection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -94,8 +94,8 @@ final class PeerCursor extends ChangeCursor {
     CompletableFuture<Void> sendRequest(
             @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission) {
         int maxByteCount = inFlightCount == 0 ? 0 : MAX_OVERLAPPING_BYTE_COUNT;
-        return callParent(new RelayLog.GetChanges(
-                id, start, columns, clock.getNanos() - barrierNanos, submission, maxByteCount));
+        return callParent(
+                new RelayLog.GetChanges(id, start, columns, clock.getNanos() - barrierNanos, submission, maxByteCount));
     }
 
     private CompletableFuture<Void> callParent(RelayLog.GetChanges request) {

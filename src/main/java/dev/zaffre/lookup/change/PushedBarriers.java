@@ -1,8 +1,8 @@
 package dev.zaffre.lookup.change;
 
-import dev.zaffre.common.EventClock;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.EventClock;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.zaffre.lookup.change;
 
-import java.time.Duration;
-import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
@@ -16,6 +14,7 @@ import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.memory.MemoryContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,15 +97,15 @@ final class StoreCursor extends ChangeCursor {
                         List.of(new ChangeSet(keyFrame, columns, Frames.encodeBatch(rows, memory))));
             }
             if (keyCount <= services.source().getMaxKeyCount() && tryReserveRows(keyCount)) {
-                CompletableFuture<byte[]> read = readRows(keys, columns, serverSetId).copy();
+                CompletableFuture<byte[]> read =
+                        readRows(keys, columns, serverSetId).copy();
                 clock.runOnTimeout(read, MAX_READ_DURATION, () -> read.cancel(false));
-                return read
-                        .handleAsync(
-                                (rowFrame, failure) -> List.of(
-                                        failure == null
-                                                ? new ChangeSet(keyFrame, columns, rowFrame)
-                                                : new ChangeSet(keyFrame, List.of(), new byte[0])),
-                                services.executor());
+                return read.handleAsync(
+                        (rowFrame, failure) -> List.of(
+                                failure == null
+                                        ? new ChangeSet(keyFrame, columns, rowFrame)
+                                        : new ChangeSet(keyFrame, List.of(), new byte[0])),
+                        services.executor());
             }
         }
         List<ChangeSet> sets = new ArrayList<>();

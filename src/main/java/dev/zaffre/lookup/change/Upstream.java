@@ -1,7 +1,7 @@
 package dev.zaffre.lookup.change;
 
-import dev.zaffre.common.EventClock;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import java.util.ArrayDeque;

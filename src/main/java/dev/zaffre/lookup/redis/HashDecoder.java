@@ -1,7 +1,9 @@
 package dev.zaffre.lookup.redis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
@@ -18,9 +20,6 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,18 +47,17 @@ final class HashDecoder {
     }
 
     static List<byte[]> encodeKeys(RedisTable table, Batch keys) {
-        List<byte[]> redisKeys = new ArrayList<>();
+        List<byte[]> redisKeys = new ArrayList<>(keys.rowCount());
         byte[] prefix = table.keyPrefix().getBytes(UTF_8);
         Vector column = keys.getColumn(0);
         for (int row = 0; row < keys.rowCount(); row++) {
             // Decoding a string would replace the bytes that are not UTF-8, and so name another key.
             byte[] text = column.getLayout() == Layout.STRING
                     ? JavaValues.getBytes(column, row)
-                    : String.valueOf(JavaValues.get(column, row)).getBytes(UTF_8);
-            redisKeys.add(ByteBuffer.allocate(prefix.length + text.length)
-                    .put(prefix)
-                    .put(text)
-                    .array());
+                    : Long.toString(column.getLong(row)).getBytes(ISO_8859_1);
+            byte[] redisKey = Arrays.copyOf(prefix, prefix.length + text.length);
+            System.arraycopy(text, 0, redisKey, prefix.length, text.length);
+            redisKeys.add(redisKey);
         }
         return redisKeys;
     }
@@ -118,10 +116,9 @@ final class HashDecoder {
     private Vector decodeColumn(Column column, IntFunction<byte @Nullable []> valueOfRow) {
         boolean isString = column.type().getLayout() == Layout.STRING;
         VectorBuilder texts = new VectorBuilder(isString ? column.type() : Type.VARCHAR, memory);
-        CharsetDecoder utf8 = UTF_8.newDecoder();
         for (int row = 0; row < redisKeys.size(); row++) {
             byte[] value = valueOfRow.apply(row);
-            if (value != null && column.type().equals(Type.VARCHAR) && !isDecodable(value, utf8)) {
+            if (value != null && column.type().equals(Type.VARCHAR) && !Utf8.isWellFormed(value)) {
                 throw createValueError(column, row, value);
             }
             JavaValues.append(texts, value);
@@ -154,15 +151,6 @@ final class HashDecoder {
             cast.evaluate(input);
             return true;
         } catch (ZaffreException _) {
-            return false;
-        }
-    }
-
-    private static boolean isDecodable(byte[] value, CharsetDecoder decoder) {
-        try {
-            decoder.decode(ByteBuffer.wrap(value));
-            return true;
-        } catch (CharacterCodingException _) {
             return false;
         }
     }

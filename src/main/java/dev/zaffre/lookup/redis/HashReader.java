@@ -3,6 +3,7 @@ package dev.zaffre.lookup.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
@@ -34,7 +35,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +73,7 @@ final class HashReader implements AutoCloseable {
     }
 
     private final Set<PendingReply> pendingReplies = ConcurrentHashMap.newKeySet();
+    private final Session session;
     private final StatefulConnection<byte[], byte[]> connection;
     private final Function<byte[], ReplyLimiter> replyLimiterOfKey;
     private final List<byte[]> fieldNames;
@@ -96,6 +97,7 @@ final class HashReader implements AutoCloseable {
             Runnable replyListener) {
         this.replyListener = replyListener;
         this.checksRole = checksRole;
+        this.session = session;
         connection = session.connection();
         replyLimiterOfKey = session.replyLimiterOfKey();
         this.fieldNames = fieldNames.stream().map(name -> name.getBytes(UTF_8)).toList();
@@ -273,32 +275,27 @@ final class HashReader implements AutoCloseable {
         List<byte[]> arguments = type == CommandType.HMGET ? fieldNames : List.of();
         HashReply[] rows = new HashReply[keys.size()];
         List<CompletableFuture<?>> pipelines = new ArrayList<>();
-        IntStream.range(0, keys.size())
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        index -> replyLimiterOfKey.apply(keys.get(index).key())))
-                .forEach((limiter, indexes) -> {
-                    List<byte[]> serverKeys =
-                            indexes.stream().map(index -> keys.get(index).key()).toList();
-                    long byteCount = indexes.stream()
-                            .mapToLong(index -> keys.get(index).byteCount())
-                            .sum();
-                    // A synchronous completion would recurse once for each closed reader in the limiter's queue.
-                    pipelines.add(limiter.runPipeline(
-                                    byteCount,
-                                    () -> isClosed
-                                            ? CompletableFuture.supplyAsync(
-                                                    () -> Collections.nCopies(
-                                                            indexes.size(), HashReply.createUnprocessed()),
-                                                    BlockingTasks::start)
-                                            : sendPipeline(type, serverKeys, _ -> arguments))
-                            .thenAccept(replies -> {
-                                for (int index = 0; index < indexes.size(); index++) {
-                                    rows[indexes.get(index)] = replies.get(index);
-                                }
-                            }));
-                    trackReply(limiter, pipelines.getLast(), /* isSent= */ false);
-                });
+        session.groupKeys(Lists.transform(keys, SizedKey::key)).forEach((limiter, indexes) -> {
+            List<byte[]> serverKeys =
+                    indexes.stream().map(index -> keys.get(index).key()).toList();
+            long byteCount = indexes.stream()
+                    .mapToLong(index -> keys.get(index).byteCount())
+                    .sum();
+            // A synchronous completion would recurse once for each closed reader in the limiter's queue.
+            pipelines.add(limiter.runPipeline(
+                            byteCount,
+                            () -> isClosed
+                                    ? CompletableFuture.supplyAsync(
+                                            () -> Collections.nCopies(indexes.size(), HashReply.createUnprocessed()),
+                                            BlockingTasks::start)
+                                    : sendPipeline(type, serverKeys, _ -> arguments))
+                    .thenAccept(replies -> {
+                        for (int index = 0; index < indexes.size(); index++) {
+                            rows[indexes.get(index)] = replies.get(index);
+                        }
+                    }));
+            trackReply(limiter, pipelines.getLast(), /* isSent= */ false);
+        });
         return Futures.whenAllEnd(pipelines).thenApply(_ -> Arrays.asList(rows));
     }
 

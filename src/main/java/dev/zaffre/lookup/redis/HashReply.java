@@ -88,11 +88,13 @@ final class HashReply extends MonitoredOutput {
         ttlMillis = remainingMillis;
     }
 
-    /** Returns for how long after its request was sent the stream of {@code serverSetId} reports every change of this row. */
-    long getTrackedNanos(String serverSetId) {
-        if (!TrackingSession.isTracked(serverSetId, runId)) {
-            return 0;
-        }
+    /** Returns the server that has answered a script, or an empty string. */
+    String getRunId() {
+        return runId;
+    }
+
+    /** Returns for how long after its request was sent the stream of its server reports every change of this row. */
+    long getTrackedNanos() {
         return ttlMillis == NO_TTL
                 ? LookupResult.UNLIMITED_NANOS
                 : Math.clamp(

@@ -35,11 +35,15 @@ final class PipelineSizes {
 
     /** Replies without values say nothing about the size of rows, so they are ignored. */
     void recordReplies(Projection projection, List<HashReply> replies) {
-        long rowCount = replies.stream().filter(HashReply::hasRequestedField).count();
+        long rowCount = 0;
+        long byteCount = 0;
+        for (HashReply reply : replies) {
+            rowCount += reply.hasRequestedField() ? 1 : 0;
+            byteCount += reply.getByteCount();
+        }
         if (rowCount == 0) {
             return;
         }
-        long byteCount = replies.stream().mapToLong(HashReply::getByteCount).sum();
         long fittingCount = ReplyBudget.REQUEST_BYTE_COUNT / 2L * rowCount / Math.max(1, byteCount);
         int maxCount = Math.max(getKeyCount(projection), GROWTH_FACTOR * (int) rowCount);
         sizesByProjection.put(projection, new Sizes(Math.clamp(fittingCount, 1, maxCount), byteCount / rowCount));

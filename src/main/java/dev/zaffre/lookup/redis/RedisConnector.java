@@ -17,6 +17,8 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.pubsub.StatefulRedisPubSubConnection;
 import io.lettuce.core.resource.ClientResources;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +55,18 @@ final class RedisConnector implements AutoCloseable {
     record Session(
             StatefulConnection<byte[], byte[]> connection,
             Function<byte[], ReplyLimiter> replyLimiterOfKey,
-            @Nullable PrimaryCheck primaryCheck) {}
+            @Nullable PrimaryCheck primaryCheck) {
+        /** Returns the indexes of {@code keys} by the limiter of their server. */
+        Map<ReplyLimiter, List<Integer>> groupKeys(List<byte[]> keys) {
+            Map<ReplyLimiter, List<Integer>> indexesByLimiter = new HashMap<>();
+            for (int index = 0; index < keys.size(); index++) {
+                indexesByLimiter
+                        .computeIfAbsent(replyLimiterOfKey.apply(keys.get(index)), _ -> new ArrayList<>())
+                        .add(index);
+            }
+            return indexesByLimiter;
+        }
+    }
 
     private final ClientResources resources;
     private final RedisClient serverClient;

@@ -197,15 +197,23 @@ public final class RedisSource implements LookupSource {
         }
         boolean tracksOtherKeys = TrackingSession.tracksOtherKeys(serverSetId, keySpaceId);
         long[] expiryNanos = new long[rowCount];
-        Arrays.setAll(
-                expiryNanos,
-                row -> startNanos
-                        + (row < replies.size() && replies.get(row).getStatus() != LookupResult.UNPROCESSED
-                                ? tracksOtherKeys ? 0 : replies.get(row).getTrackedNanos(serverSetId)
-                                : LookupResult.UNLIMITED_NANOS));
-        return Arrays.stream(expiryNanos).allMatch(nanos -> nanos - startNanos == LookupResult.UNLIMITED_NANOS)
-                ? null
-                : expiryNanos;
+        Arrays.fill(expiryNanos, startNanos + LookupResult.UNLIMITED_NANOS);
+        boolean hasLimit = false;
+        String runId = "";
+        boolean isTracked = false;
+        for (int row = 0; row < replies.size(); row++) {
+            HashReply reply = replies.get(row);
+            if (!reply.getRunId().equals(runId)) {
+                runId = reply.getRunId();
+                isTracked = !tracksOtherKeys && TrackingSession.isTracked(serverSetId, runId);
+            }
+            if (reply.getStatus() != LookupResult.UNPROCESSED) {
+                long trackedNanos = isTracked ? reply.getTrackedNanos() : 0;
+                expiryNanos[row] = startNanos + trackedNanos;
+                hasLimit |= trackedNanos != LookupResult.UNLIMITED_NANOS;
+            }
+        }
+        return hasLimit ? expiryNanos : null;
     }
 
     private static CompletableFuture<List<HashReply>> readCurrentHashes(

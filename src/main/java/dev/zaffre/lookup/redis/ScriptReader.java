@@ -1,6 +1,7 @@
 package dev.zaffre.lookup.redis;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import dev.zaffre.common.Futures;
 import dev.zaffre.lookup.redis.RedisConnector.Session;
 import io.lettuce.core.RedisCommandExecutionException;
@@ -13,11 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Reads the hashes of a request with one script for each server, which bounds its own reply. The keys that a script cannot
@@ -48,36 +49,30 @@ final class ScriptReader {
             return pipelineReader.apply(keys);
         }
         HashReply[] rows = new HashReply[keys.size()];
-        boolean[] isSkipped = new boolean[keys.size()];
+        Queue<Integer> skippedIndexes = new ConcurrentLinkedQueue<>();
         List<CompletableFuture<?>> scripts = new ArrayList<>();
-        IntStream.range(0, keys.size())
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        index -> session.replyLimiterOfKey().apply(keys.get(index))))
-                .forEach((limiter, indexes) -> {
-                    List<byte[]> serverKeys = indexes.stream().map(keys::get).toList();
-                    long byteCount = Math.min(
-                            limiter.getMaxByteCount(),
-                            Math.clamp(
-                                    2 * rowByteCount * indexes.size(),
-                                    MIN_REPLY_BYTE_COUNT,
-                                    ReplyBudget.REQUEST_BYTE_COUNT));
-                    scripts.add(reader.runScript(
-                                    () -> connectToServer(session, serverKeys.getFirst()), serverKeys, byteCount)
-                            .whenComplete((reply, _) -> {
-                                for (int index = 0; index < indexes.size(); index++) {
-                                    rows[indexes.get(index)] =
-                                            reply == null ? HashReply.createUnprocessed() : reply.getRow(index);
-                                    isSkipped[indexes.get(index)] = reply == null || reply.isSkipped(index);
-                                }
-                            })
-                            .thenApply(_ -> true)
-                            .exceptionallyCompose(this::handleFailure));
-                });
+        session.groupKeys(keys).forEach((limiter, indexes) -> {
+            List<byte[]> serverKeys = Lists.transform(indexes, keys::get);
+            long byteCount = Math.min(
+                    limiter.getMaxByteCount(),
+                    Math.clamp(
+                            2 * rowByteCount * indexes.size(), MIN_REPLY_BYTE_COUNT, ReplyBudget.REQUEST_BYTE_COUNT));
+            scripts.add(reader.runScript(() -> connectToServer(session, serverKeys.getFirst()), serverKeys, byteCount)
+                    .whenComplete((reply, _) -> {
+                        for (int index = 0; index < indexes.size(); index++) {
+                            rows[indexes.get(index)] =
+                                    reply == null ? HashReply.createUnprocessed() : reply.getRow(index);
+                            if (reply == null || reply.isSkipped(index)) {
+                                skippedIndexes.add(indexes.get(index));
+                            }
+                        }
+                    })
+                    .thenApply(_ -> true)
+                    .exceptionallyCompose(this::handleFailure));
+        });
         return Futures.whenAllEnd(scripts).thenCompose(_ -> {
-            int[] indexes = IntStream.range(0, keys.size())
-                    .filter(index -> isSkipped[index])
-                    .toArray();
+            int[] indexes =
+                    skippedIndexes.stream().mapToInt(Integer::intValue).sorted().toArray();
             return indexes.length == 0
                     ? CompletableFuture.completedFuture(Arrays.asList(rows))
                     : pipelineReader

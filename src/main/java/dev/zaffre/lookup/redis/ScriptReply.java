@@ -1,12 +1,11 @@
 package dev.zaffre.lookup.redis;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
-import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.Command;
-import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,10 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The reply of {@code read-hashes.lua}, which reads hashes of one server with one HMGET each, and stops at a byte limit. It skips
+ * The reply of {@code read-hashes.lua}, which reads hashes of one server with one command each, and stops at a byte limit. It skips
  * a key that gives an error, such as one of another node, or that exceeds the limit alone.
  */
 final class ScriptReply extends MonitoredOutput {
@@ -29,7 +27,6 @@ final class ScriptReply extends MonitoredOutput {
     private final ReplyBudget budget;
     private final List<HashReply> rows = new ArrayList<>();
     private final BitSet skippedRows = new BitSet();
-    private String runId = "";
 
     ScriptReply(List<ByteBuffer> fieldNames, ReplyBudget budget) {
         this.fieldNames = fieldNames;
@@ -41,36 +38,29 @@ final class ScriptReply extends MonitoredOutput {
      * slot, and an ASK redirection for one key would make the target report the keys that it has not imported as absent.
      */
     AsyncCommand<byte[], byte[], Boolean> createCommand(List<byte[]> keys, long maxByteCount, boolean declaresKeys) {
-        CommandArgs<byte[], byte[]> arguments = new CommandArgs<>(ByteArrayCodec.INSTANCE)
-                .add(SCRIPT)
-                .add(declaresKeys ? keys.size() : 0)
-                .addValues(declaresKeys ? keys : List.of())
-                .add(maxByteCount)
-                .add(fieldNames.size());
+        List<byte[]> arguments = new ArrayList<>(List.of(SCRIPT, encodeNumber(declaresKeys ? keys.size() : 0)));
+        arguments.addAll(declaresKeys ? keys : List.of());
+        arguments.add(encodeNumber(maxByteCount));
+        arguments.add(encodeNumber(fieldNames.size()));
         fieldNames.forEach(name -> arguments.add(codec.decodeValue(name.duplicate())));
-        arguments.addValues(declaresKeys ? List.of() : keys);
-        return new AsyncCommand<>(new Command<>(CommandType.EVAL_RO, this, arguments));
+        arguments.addAll(declaresKeys ? List.of() : keys);
+        return new AsyncCommand<>(new Command<>(CommandType.EVAL_RO, this, new EncodedArguments(arguments)));
     }
 
-    /** {@code code} starts a row. */
+    /** The whole reply is one string, which costs both ends less than an element for each value. */
     @Override
-    public void set(long code) {
-        HashReply row =
-                code == SKIPPED ? HashReply.createUnprocessed() : new HashReply(CommandType.HMGET, fieldNames, budget);
-        if (code == SKIPPED) {
-            skippedRows.set(rows.size());
-        } else {
-            row.setOrigin(runId, code != ABSENT, code == ABSENT ? HashReply.NO_TTL : code);
-        }
-        rows.add(row);
-    }
-
-    @Override
-    public void set(@Nullable ByteBuffer element) {
-        if (!rows.isEmpty()) {
-            rows.getLast().set(element);
-        } else if (element != null) {
-            runId = US_ASCII.decode(element).toString();
+    public void set(ByteBuffer message) {
+        MessagePackReader reader = new MessagePackReader(ByteBuffer.wrap(codec.decodeValue(message)));
+        reader.skipArrayHeader();
+        String runId = US_ASCII.decode(requireNonNull(reader.readString())).toString();
+        while (reader.hasMore()) {
+            long code = reader.isInteger() ? reader.readInteger() : HashReply.NO_TTL;
+            if (code == SKIPPED) {
+                skippedRows.set(rows.size());
+                rows.add(HashReply.createUnprocessed());
+            } else {
+                rows.add(readRow(reader, runId, code));
+            }
         }
     }
 
@@ -80,6 +70,23 @@ final class ScriptReply extends MonitoredOutput {
 
     boolean isSkipped(int index) {
         return skippedRows.get(index);
+    }
+
+    /** {@code code} is {@link #ABSENT} or the time to live. */
+    private HashReply readRow(MessagePackReader reader, String runId, long code) {
+        HashReply row = new HashReply(CommandType.HMGET, fieldNames, budget);
+        row.setOrigin(runId, code != ABSENT, code == ABSENT ? HashReply.NO_TTL : code);
+        if (code != ABSENT) {
+            reader.skipArrayHeader();
+            for (int index = 0; index < fieldNames.size(); index++) {
+                row.set(reader.readString());
+            }
+        }
+        return row;
+    }
+
+    private static byte[] encodeNumber(long value) {
+        return Long.toString(value).getBytes(US_ASCII);
     }
 
     private static byte[] loadScript() {

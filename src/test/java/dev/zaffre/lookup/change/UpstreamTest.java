@@ -2,10 +2,10 @@ package dev.zaffre.lookup.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.common.SimulatedClock;
 import com.google.common.reflect.Reflection;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.lookup.source.Changes;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.lookup.source.StreamPosition;
@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.Test;
 
 final class UpstreamTest {
@@ -38,7 +36,7 @@ final class UpstreamTest {
                     store,
                     null,
                     List::of,
-clock,
+                    clock,
                     memory,
                     Duration.ofMinutes(1),
                     FeedServices.Counters.register(new Metrics()));
@@ -47,7 +45,7 @@ clock,
 
             for (int barrier = 0; barrier < 3; barrier++) {
                 var _ = upstream.fetchPosition();
- clock.advanceTime(Duration.ZERO);
+                clock.advanceTime(Duration.ZERO);
             }
 
             assertThat(receivedSets).hasSize(3).allMatch(ChangeSet::isGap);

@@ -25,6 +25,7 @@ import io.lettuce.core.api.sync.RedisCommands;
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -153,7 +154,10 @@ class RedisChangeStreamTest extends RedisSourceFixture {
         RedisServer server = startTrackedServer();
         for (long[] fieldAndRowTtl : new long[][] {{-2, 0}, {-1, -1}, {70, 70}}) {
             assertThat(runStubbedScript(server, "HMGET = {'a', false}, HPTTL = {%d, -2}".formatted(fieldAndRowTtl[0])))
-                    .containsExactly("", fieldAndRowTtl[1], "a", null);
+                    .startsWith("")
+                    .endsWith(Arrays.asList("a", null))
+                    .filteredOn(Long.class::isInstance)
+                    .isEqualTo(fieldAndRowTtl[1] < 0 ? List.of() : List.of(fieldAndRowTtl[1]));
         }
     }
 
@@ -164,7 +168,7 @@ class RedisChangeStreamTest extends RedisSourceFixture {
         assertThat(runStubbedScript(server, "HMGET = {false, false}, HLEN = 2, HKEYS = {}"))
                 .containsExactly("", -2L);
         assertThat(runStubbedScript(server, "HMGET = {false, false}, HLEN = 2, HKEYS = {'other'}"))
-                .containsExactly("", 0L, null, null);
+                .containsExactly("", 0L, Arrays.asList(null, null));
     }
 
     @Test
@@ -173,7 +177,7 @@ class RedisChangeStreamTest extends RedisSourceFixture {
         server.runCommands("HSET p:1 name a\nHSET p:2 name b\nHSET p:3 other c\nCONFIG RESETSTAT");
         assertThat(fetchRows(1, 2).expiryNanos()).isNull();
         assertThat(server.runCommands("INFO commandstats"))
-                .contains("hmget:calls=2,")
+                .contains("hget:calls=2,")
                 .doesNotContain("hstrlen", "hlen", "pttl");
 
         server.runCommands("EXPIRE p:2 3600\nEXPIRE p:3 3600");
@@ -283,6 +287,7 @@ class RedisChangeStreamTest extends RedisSourceFixture {
         String script = """
                 local replies = {INFO = '# Keyspace subexpiry=1', %s}
                 local redis = {pcall = function(command) return replies[command] end}
+                local cmsgpack = {pack = function(reply) return reply end}
                 --""".formatted(repliesByCommand)
                 + Resources.toString(Resources.getResource(ScriptReply.class, "read-hashes.lua"), UTF_8);
         try (RedisClient client = RedisClient.create(server.getUri())) {

@@ -294,7 +294,7 @@ class RedisPipelineTest extends RedisSourceFixture {
 
             assertThat(replies).succeedsWithin(READ_TIMEOUT);
         }
-        assertThat(server.runCommands("INFO commandstats")).doesNotContain("hmget");
+        assertThat(server.runCommands("INFO commandstats")).doesNotContain("hmget", "hget");
     }
 
     private static HashReader createReader(Session session) {

@@ -422,7 +422,7 @@ class RedisSourceTest extends RedisSourceFixture {
 
         assertThat(joinProfiles(LongStream.range(0, 200).boxed().toList(), "age"))
                 .containsExactly(List.of(1L));
-        assertThat(server.runCommands("INFO commandstats")).contains("hmget").doesNotContain("hkeys", "hgetall");
+        assertThat(server.runCommands("INFO commandstats")).contains("hget:").doesNotContain("hkeys", "hgetall");
     }
 
     @ParameterizedTest
@@ -473,12 +473,12 @@ class RedisSourceTest extends RedisSourceFixture {
         joinProfiles(LongStream.range(100, 1000).boxed().toList(), "name");
         // CONFIG RESETSTAT would be a gap in the change stream.
         String callCount =
-                server.runCommands("INFO commandstats").replaceAll("(?s).*cmdstat_hmget:calls=(\\d+).*", "$1");
+                server.runCommands("INFO commandstats").replaceAll("(?s).*cmdstat_hget:calls=(\\d+).*", "$1");
 
         assertThat(joinProfiles(LongStream.range(0, 100).boxed().toList(), "name"))
                 .hasSize(100);
         assertThat(server.runCommands("INFO commandstats"))
-                .contains("cmdstat_hmget:calls=" + (Long.parseLong(callCount) + 100) + ",");
+                .contains("cmdstat_hget:calls=" + (Long.parseLong(callCount) + 100) + ",");
     }
 
     @Test
@@ -569,7 +569,7 @@ class RedisSourceTest extends RedisSourceFixture {
 
         assertThat(joinProfiles(List.of(1L, 2L), "id")).containsExactly(List.of(1L));
         assertThat(joinProfiles(List.of(1L, 2L), "id", "age")).containsExactly(Arrays.asList(1L, null));
-        assertThat(server.runCommands("INFO commandstats")).contains("hmget").doesNotContain("hgetall");
+        assertThat(server.runCommands("INFO commandstats")).contains("hget:").doesNotContain("hgetall");
     }
 
     @Test
