@@ -117,6 +117,7 @@ public final class ControlMessages {
      * @param stopping asks for no work that another worker could do
      * @param scanLatencyNanos the moving mean of the time that its scans of interactive queries in a tree take
      * @param warmingUp asks for no query work that another worker could do
+     * @param lookupMissPercentages of the recent rows of each lookup table, by its name
      */
     public record Heartbeat(
             boolean memoryPressure,
@@ -124,8 +125,9 @@ public final class ControlMessages {
             long taskCount,
             long memoryBytes,
             long scanLatencyNanos,
-            boolean warmingUp) {
-        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0, false);
+            boolean warmingUp,
+            @Ignorable Map<String, Integer> lookupMissPercentages) {
+        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0, false, Map.of());
 
         /** Returns whether the coordinator would place work differently than after {@code previous}. */
         public boolean changesPlacement(Heartbeat previous) {

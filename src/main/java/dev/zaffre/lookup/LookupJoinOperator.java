@@ -43,6 +43,7 @@ final class LookupJoinOperator implements Operator {
     private final MemoryContext memory;
     private final CacheLease lease;
     private final KeyDemand demand;
+    private final MissRate missRate;
     private final ProbeOptions.Route route;
     private final CpuAccount cpuAccount;
     private final CacheProber prober;
@@ -73,6 +74,7 @@ final class LookupJoinOperator implements Operator {
             PlanNode.LookupJoin node,
             CacheLease lease,
             KeyDemand demand,
+            MissRate missRate,
             ProbeOptions.Route route,
             LookupMetrics metrics,
             long maxQueuedBytes,
@@ -86,6 +88,7 @@ final class LookupJoinOperator implements Operator {
         this.memory = context.getMemory();
         this.lease = lease;
         this.demand = demand;
+        this.missRate = missRate;
         this.route = route;
         this.prober = new CacheProber(metrics);
         this.cpuAccount = context.getFragment().cpuAccount();
@@ -332,8 +335,10 @@ final class LookupJoinOperator implements Operator {
             ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), getPriority(), route);
             prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), options, held.getProbeResult());
             KeyGroup requestedKeys = held.getProbeResult().getOwnGroup();
-            if (requestedKeys != null) {
-                demand.addKeys(requestedKeys.getRows().getRowCount());
+            int missCount = requestedKeys == null ? 0 : requestedKeys.getRows().getRowCount();
+            missRate.recordProbe(input.rowCount(), missCount);
+            if (missCount > 0) {
+                demand.addKeys(missCount);
             }
         } catch (ZaffreException e) {
             held.shrinkRange(e);

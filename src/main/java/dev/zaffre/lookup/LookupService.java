@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,6 +56,7 @@ public final class LookupService implements AutoCloseable {
     private final CopyServer copyServer;
     private final CachePreloader preloader;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
+    private final Map<String, MissRate> missRatesByTable = new ConcurrentHashMap<>();
     private final ViewSelector viewSelector;
     private final int maxOwnerCount;
     private final Map<String, Duration> maxStalenessByTable;
@@ -204,6 +207,7 @@ public final class LookupService implements AutoCloseable {
         long freshNanos = submissionNanos - maxStaleness.toNanos();
         Projection projection = createProjection(node);
         CacheLease lease = new CacheLease(registry, projection, freshNanos, Submission.from(workload), isBarrierPushed);
+        MissRate missRate = missRatesByTable.computeIfAbsent(node.tableName(), _ -> new MissRate());
         KeyDemand demand = demandHistory.openDemand(workload, projection);
         // An owner would serve such a key to one worker. In a small cluster, it saves the store a second read for other
         // joins.
@@ -213,7 +217,8 @@ public final class LookupService implements AutoCloseable {
         return new OperatorFactory() {
             @Override
             public Operator createOperator(OperatorContext context) {
-                return new LookupJoinOperator(node, lease, demand, route, client.metrics(), taskWindowBytes, context);
+                return new LookupJoinOperator(
+                        node, lease, demand, missRate, route, client.metrics(), taskWindowBytes, context);
             }
 
             @Override
@@ -222,6 +227,11 @@ public final class LookupService implements AutoCloseable {
                 demand.close();
             }
         };
+    }
+
+    /** Returns the recent misses for each hundred looked-up rows, by the name of the table. */
+    public Map<String, Integer> getMissPercentages() {
+        return Map.copyOf(Maps.transformValues(missRatesByTable, rate -> (int) (100 * rate.getRate())));
     }
 
     /** Returns the memory of the cached rows and their dictionaries. */

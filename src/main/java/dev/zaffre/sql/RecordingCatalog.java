@@ -37,6 +37,7 @@ final class RecordingCatalog implements Catalog {
     private final Map<String, Optional<PlainView>> plainViewsByKey = new HashMap<>();
     private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
     private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
+    private final Map<String, Double> missRatesByTable = new HashMap<>();
     private Authorizer authorizer;
 
     private OptionalInt workerCount = OptionalInt.empty();
@@ -163,6 +164,11 @@ final class RecordingCatalog implements Catalog {
         return workerCount.getAsInt();
     }
 
+    @Override
+    public double getLookupMissRate(String tableName) {
+        return missRatesByTable.computeIfAbsent(tableName, catalog::getLookupMissRate);
+    }
+
     /** Ends the planning run, so that a cached plan does not keep its version of the catalog reachable. */
     void detachRules() {
         authorizer = authorizer.detachRules();
@@ -174,6 +180,8 @@ final class RecordingCatalog implements Catalog {
             return false;
         }
         return catalog.getAuthorizer().agreesWith(authorizer)
+                && missRatesByTable.entrySet().stream()
+                        .allMatch(entry -> entry.getValue() == catalog.getLookupMissRate(entry.getKey()))
                 && tablesByName.entrySet().stream()
                         .allMatch(entry -> entry.getValue().equals(catalog.findTables(entry.getKey())))
                 && viewsByName.entrySet().stream()

@@ -101,7 +101,8 @@ public final class Worker implements Node {
                 host.getMemoryArbiter().getTaskCount(),
                 queryPool.getUsedBytes(),
                 scanTimer.getLatencyNanos(),
-                !warmUp.isDone());
+                !warmUp.isDone(),
+                services.lookups().getMissPercentages());
         Supplier<Join> join =
                 () -> new Join(transport.getAddress(), threadCount, queryPool.getLimit(), !warmUp.isDone());
         WorkerStorage storage = services.storage();

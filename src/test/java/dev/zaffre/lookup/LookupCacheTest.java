@@ -10,13 +10,16 @@ import dev.zaffre.lookup.LookupFixture.Query;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.testing.Polling;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -228,17 +231,49 @@ class LookupCacheTest {
     @Test
     void evictionKeepsTheKeysThatAreRead() {
         List<Long> hotKeys = createKeys(0, 2_000);
+        PlanNode.LookupJoin join = LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, LookupFixture.NAME_COLUMN);
         store.valueFunction = (_, _) -> "same";
         try (LookupFixture fixture = new LookupFixture(store, Map.of(), 0)) {
             for (long start = 10_000; start < 710_000; start += 20_000) {
                 fixture.runJoin(hotKeys);
-                fixture.runJoin(createKeys(start, start + 20_000));
+                // Larger batches would bypass the full cache.
+                fixture.runJoin(join, createKeys(start, start + 20_000), PackedProber.MIN_BYPASS_KEY_COUNT - 1);
             }
             store.requests.clear();
             fixture.runJoin(hotKeys);
             assertThat(store.listRequestedKeys()).isEmpty();
             fixture.runJoin(createKeys(10_000, 30_000));
             assertThat(store.listRequestedKeys()).hasSizeGreaterThan(10_000);
+        }
+    }
+
+    @Test
+    void batchesThatMissAFullCacheBypassItUntilItHasAdoptedTheirKeys() {
+        int batchSize = 4096;
+        PlanNode.LookupJoin join =
+                LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, List.of(new Column("remainder", Type.BIGINT)));
+        store.valueFunction = (key, _) -> (Long) key % 7;
+        try (LookupFixture fixture = new LookupFixture(store, Map.of(), 0)) {
+            fixture.runJoin(join, createKeys(0, 400_000), batchSize);
+            assertThat(fixture.service.getMissPercentages().get("profiles")).isBetween(5, 15);
+            // One row in eight repeats the key before it, and one has none.
+            List<Long> keys = LongStream.range(0, PackedCache.BATCHES_PER_ADMISSION * batchSize)
+                    .mapToObj(row -> row % 8 == 7 ? null : (Long) (1_000_000 + row - (row % 8 == 1 ? 1 : 0)))
+                    .toList();
+            List<Integer> requestedCounts = new ArrayList<>();
+            for (int run = 0; run < 40; run++) {
+                store.requests.clear();
+                assertThat(fixture.runJoin(join, keys, batchSize))
+                        .isEqualTo(keys.stream()
+                                .map(key -> Arrays.asList(key, key == null ? null : key % 7))
+                                .toList());
+                requestedCounts.add(store.listRequestedKeys().size());
+            }
+
+            int distinctCount = keys.size() / 8 * 6;
+            assertThat(requestedCounts.getFirst()).isEqualTo(distinctCount);
+            assertThat(requestedCounts.get(1)).isBetween(distinctCount * 7 / 8, distinctCount - 1);
+            assertThat(requestedCounts.getLast()).isLessThan(distinctCount / 100);
         }
     }
 }

@@ -53,6 +53,19 @@ class DistributionPlanTest {
     }
 
     @Test
+    void aCachedPlanGivesWayToOneThatAggregatesFirstOnceLookupsMiss() {
+        catalog.workerCount = 3;
+        QueryPlanner planner = new QueryPlanner(catalog, Configuration.DEFAULTS);
+        for (int run = 0; run < 3; run++) {
+            assertThat(describeShape(planner.plan(TOP_CUSTOMERS))).startsWith("SOURCE: sales, SEMI, Partial -> Hash");
+        }
+
+        catalog.lookupMissRate = 0.5;
+
+        assertThat(describeShape(planner.plan(TOP_CUSTOMERS))).startsWith("SOURCE: sales, Partial -> Hash");
+    }
+
+    @Test
     void theGroupsOfABucketAreLookedUpOnItsWorker() {
         catalog.hashColumns = List.of("customer_id");
         QueryPlan plan = plan(TOP_CUSTOMERS);

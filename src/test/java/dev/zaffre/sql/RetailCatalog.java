@@ -78,6 +78,7 @@ public final class RetailCatalog implements Catalog {
     boolean knowsUniqueKeys = true;
     long scannedRowCount;
     int workerCount = 300;
+    double lookupMissRate;
     int clusterVersion = Integer.MAX_VALUE;
     List<String> hashColumns = List.of();
     long candidateRowCount = Long.MAX_VALUE;
@@ -108,6 +109,11 @@ public final class RetailCatalog implements Catalog {
     @Override
     public boolean supportsVersion(int version) {
         return version <= clusterVersion;
+    }
+
+    @Override
+    public double getLookupMissRate(String tableName) {
+        return lookupMissRate;
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,7 +55,7 @@ class HeartbeatSenderTest {
     @Test
     void aStoppingWorkerReportsInTheNextInterval() {
         countInterval(Duration.ZERO);
-        current.set(new Heartbeat(false, true, 0, 0, 0, false));
+        current.set(new Heartbeat(false, true, 0, 0, 0, false, Map.of()));
         countInterval(Duration.ZERO);
 
         assertThat(received).extracting(Heartbeat::stopping).containsExactly(false, true);

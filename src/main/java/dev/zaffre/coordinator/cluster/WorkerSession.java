@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One worker process, for as long as its connection to this coordinator lasts. */
 public final class WorkerSession {
@@ -182,6 +183,11 @@ public final class WorkerSession {
 
     public long getScanLatencyNanos() {
         return heartbeat.scanLatencyNanos();
+    }
+
+    /** Returns null unless the worker has looked up rows of {@code tableName}. */
+    public @Nullable Integer findLookupMissPercentage(String tableName) {
+        return heartbeat.lookupMissPercentages().get(tableName);
     }
 
     /** Returns the median of {@code measure} over {@code workers}, or 0 if there is none. */

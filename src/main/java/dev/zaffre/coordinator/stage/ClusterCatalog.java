@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the planner the lookup tables, and the stored tables that the query being planned has pinned. */
@@ -225,6 +226,17 @@ final class ClusterCatalog implements Catalog {
     @Override
     public int getWorkerCount() {
         return membership.listWorkers().size();
+    }
+
+    /** The rate is rounded to tenths, because each other value invalidates the cached plans that depend on it. */
+    @Override
+    public double getLookupMissRate(String tableName) {
+        double percentage = membership.listWorkers().stream()
+                .flatMap(worker -> Stream.ofNullable(worker.findLookupMissPercentage(tableName)))
+                .mapToInt(Integer::intValue)
+                .average()
+                .orElse(0);
+        return Math.rint(percentage / 10) / 10;
     }
 
     @Override

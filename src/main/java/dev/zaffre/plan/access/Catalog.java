@@ -71,6 +71,11 @@ public interface Catalog {
         return Integer.MAX_VALUE;
     }
 
+    /** Returns the fraction of the recent rows of a lookup table that missed the workers' caches. It affects only the cost of a plan. */
+    default double getLookupMissRate(String tableName) {
+        return 0;
+    }
+
     /** Returns whether every node can run the plans of {@code clusterVersion}. */
     default boolean supportsVersion(int clusterVersion) {
         return true;

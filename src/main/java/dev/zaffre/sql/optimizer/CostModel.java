@@ -31,8 +31,11 @@ public final class CostModel {
     private static final double WINDOW_ROW_COST = 200;
     private static final double LOOKUP_HIT_COST = 25;
 
-    /** The cost of a lookup that misses its worker's cache, times the share of a worker's distinct keys that do. */
+    /** Keeping one more distinct key in a worker's cache. */
     private static final double LOOKUP_KEY_COST = 30;
+
+    /** A row that misses costs its worker about 200 ns, and even a fast store as much. */
+    private static final double LOOKUP_MISS_COST = 400;
 
     /** Testing a row's packed values against a scan's filter. */
     private static final double FILTERED_ROW_COST = 0.5;
@@ -137,16 +140,17 @@ public final class CostModel {
         return STAGE_COST + rowCount * (EXCHANGE_ROW_COST + WINDOW_ROW_COST);
     }
 
-    /** Returns the cost of looking up {@code rows} on the workers that have them. */
-    static double estimateLookupCost(KeyedRows rows) {
-        return rows.rowCount() * LOOKUP_HIT_COST + rows.sumKeys(rows.workerCount()) * LOOKUP_KEY_COST;
+    /** Returns the cost of looking up {@code rows} on the workers that have them, where a row misses with {@code missRate}. */
+    static double estimateLookupCost(KeyedRows rows, double missRate) {
+        return rows.rowCount() * (LOOKUP_HIT_COST + missRate * LOOKUP_MISS_COST)
+                + rows.sumKeys(rows.workerCount()) * LOOKUP_KEY_COST;
     }
 
     /** Returns the cost of collecting the {@code fraction} of the keys of {@code rows} that pass a lookup, and of semi-joining with them. */
-    static double estimateReductionCost(KeyedRows rows, double fraction) {
+    static double estimateReductionCost(KeyedRows rows, double fraction, double missRate) {
         KeyedRows passingRows = new KeyedRows(
                 fraction * rows.rowCount(), fraction * rows.keyCount(), rows.workerCount(), rows.isColocated());
-        return estimateLookupCost(rows)
+        return estimateLookupCost(rows, missRate)
                 + estimateAggregationCost(passingRows)
                 + IMAGE_STAGE_COUNT * STAGE_COST
                 + passingRows.keyCount() * IMAGE_KEY_COST * rows.workerCount()

@@ -31,13 +31,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates by the join's columns below a lookup join, where looking up each key once in the whole cluster costs less,
  * and below a join that no scan absorbs, where few groups remain.
  */
-record EagerAggregation(ColumnRegistry columns, Estimator estimator, LookupVersions versions) {
+record EagerAggregation(
+        ColumnRegistry columns, Estimator estimator, LookupVersions versions, ToDoubleFunction<Scan> missRates) {
     /** The groups then stay in the CPU's caches. */
     private static final double MAX_EARLY_GROUP_COUNT = 100_000;
 
@@ -155,11 +157,13 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator, LookupVersi
         double fanOut = estimator.estimateFanOut(join.kind(), join.right(), join.conditions());
         double groupCount = Math.min(estimator.estimateRowCount(aggregate), fanOut * rows.keyCount());
         boolean isColocated = estimator.hasBuckets(input, aggregate.keys()) || (keepsGroups && rows.isColocated());
-        double lateCost = CostModel.estimateLookupCost(keys)
+        double missRate = missRates.applyAsDouble((Scan) join.right());
+        double lateCost = CostModel.estimateLookupCost(keys, missRate)
                 + CostModel.estimateAggregationCost(
                         new KeyedRows(fanOut * rows.rowCount(), groupCount, workerCount, isColocated));
         double eagerCost = CostModel.estimateAggregationCost(rows)
-                + CostModel.estimateLookupCost(new KeyedRows(rows.keyCount(), keys.keyCount(), workerCount, true))
+                + CostModel.estimateLookupCost(
+                        new KeyedRows(rows.keyCount(), keys.keyCount(), workerCount, true), missRate)
                 + (keepsGroups
                         ? 0
                         : CostModel.estimateAggregationCost(

@@ -19,13 +19,14 @@ import dev.zaffre.sql.optimizer.CostModel.KeyedRows;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Spares an aggregation the groups that a selective lookup of their key would drop. A first scan collects the keys that pass, and the
  * aggregation reads only their rows. All tasks probe the same keys, so a group is complete or absent however the store changes, and the
  * lookup after the aggregation still chooses its one row; journal/one-lookup-row-per-group.md.
  */
-record LookupReduction(ColumnRegistry columns, Estimator estimator) {
+record LookupReduction(ColumnRegistry columns, Estimator estimator, ToDoubleFunction<Scan> missRates) {
     /** The model omits growing and reading the tables, which is half of an aggregation with many groups. */
     private static final double LARGE_TABLE_COST_FACTOR = 2;
 
@@ -74,9 +75,10 @@ record LookupReduction(ColumnRegistry columns, Estimator estimator) {
         double fraction = estimator.estimateFanOut(JoinKind.INNER, table, List.of(key.createCondition(key.right())));
         KeyedRows groups = estimator.describeRows(aggregate.input(), aggregate.keys());
         KeyedRows keys = estimator.describeRows(aggregate.input(), List.of(groupKey));
+        double missRate = missRates.applyAsDouble(table);
         double groupCost = LARGE_TABLE_COST_FACTOR * CostModel.estimateAggregationCost(groups)
                 + CostModel.estimateLookupCost(
-                        new KeyedRows(groups.keyCount(), keys.keyCount(), keys.workerCount(), true));
-        return CostModel.estimateReductionCost(keys, fraction) + fraction * groupCost < groupCost;
+                        new KeyedRows(groups.keyCount(), keys.keyCount(), keys.workerCount(), true), missRate);
+        return CostModel.estimateReductionCost(keys, fraction, missRate) + fraction * groupCost < groupCost;
     }
 }

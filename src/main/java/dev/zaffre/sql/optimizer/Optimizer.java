@@ -71,7 +71,11 @@ public final class Optimizer {
                 allow(OptimizerRule.AGGREGATION_BELOW_EXPAND, new AggregationBelowExpand(columns, estimator)::rewrite),
                 allow(
                         OptimizerRule.EAGER_AGGREGATION,
-                        root -> new EagerAggregation(columns, estimator, new LookupVersions(root, estimator))
+                        root -> new EagerAggregation(
+                                        columns,
+                                        estimator,
+                                        new LookupVersions(root, estimator),
+                                        context::getLookupMissRate)
                                 .rewrite(root)),
                 allow(
                         OptimizerRule.LATE_MATERIALIZATION,
@@ -101,7 +105,7 @@ public final class Optimizer {
                         OptimizerRule.LOOKUP_REDUCTION,
                         root -> joinPolicy.avoidsBroadcasts()
                                 ? root
-                                : new LookupReduction(columns, estimator).rewrite(root)),
+                                : new LookupReduction(columns, estimator, context::getLookupMissRate).rewrite(root)),
                 require("pinned_lookups", new PinnedLookups(columns, uniqueKeys, versions)::rewrite));
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.sql.optimizer;
 
 import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.Set;
 
@@ -21,6 +22,11 @@ public record PlanningContext(
 
     public boolean isEnabled(OptimizerRule rule) {
         return !disabledRules.contains(rule);
+    }
+
+    /** See {@link Catalog#getLookupMissRate}. */
+    double getLookupMissRate(Scan table) {
+        return uniqueKeys.catalog().getLookupMissRate(table.table().name());
     }
 
     /** See {@link Catalog#supportsVersion}. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A {@code redis-server} process on a free loopback port, with a password. */
@@ -89,5 +90,13 @@ final class RedisServer implements AutoCloseable {
         } catch (IOException _) {
             // The program has ended, and its output says why.
         }
+    }
+
+    long countValueReads() {
+        return Pattern.compile("cmdstat_hm?get:calls=(\\d+)")
+                .matcher(runCommands("INFO commandstats"))
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
     }
 }

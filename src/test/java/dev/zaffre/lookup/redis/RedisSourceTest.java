@@ -472,13 +472,11 @@ class RedisSourceTest extends RedisSourceFixture {
                 "EVAL \"for id = 0, 99 do redis.call('HSET', 'p:' .. id, 'name', string.rep('x', 50000)) end\" 0");
         joinProfiles(LongStream.range(100, 1000).boxed().toList(), "name");
         // CONFIG RESETSTAT would be a gap in the change stream.
-        String callCount =
-                server.runCommands("INFO commandstats").replaceAll("(?s).*cmdstat_hget:calls=(\\d+).*", "$1");
+        long readCount = server.countValueReads();
 
         assertThat(joinProfiles(LongStream.range(0, 100).boxed().toList(), "name"))
                 .hasSize(100);
-        assertThat(server.runCommands("INFO commandstats"))
-                .contains("cmdstat_hget:calls=" + (Long.parseLong(callCount) + 100) + ",");
+        assertThat(server.countValueReads()).isEqualTo(readCount + 100);
     }
 
     @Test
