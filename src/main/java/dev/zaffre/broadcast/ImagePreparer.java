@@ -38,6 +38,10 @@ final class ImagePreparer {
 
     /** An image is no longer prepared once this many versions in a row were not used, since each change waits for it. */
     private static final int MAX_UNUSED_VERSION_COUNT = 3;
+
+    /** A change of a larger table waits only for the columns that several queries have used. */
+    static final long MAX_CHEAP_ROW_COUNT = 500_000;
+
     /** A starting worker loads the columns that were used within this time. */
     private static final Duration ACTIVE_TIME = Duration.ofSeconds(30);
 
@@ -54,7 +58,8 @@ final class ImagePreparer {
 
     private record UsedColumn(String tableName, List<String> keyNames, String columnName) {}
 
-    private record LastUse(String imageId, long timeNanos, int laterVersionCount, long recentUseCount) {
+    private record LastUse(
+            String imageId, long timeNanos, int laterVersionCount, long recentUseCount, boolean isRepeated) {
         boolean isWithin(Duration time) {
             return System.nanoTime() - timeNanos < time.toNanos();
         }
@@ -79,7 +84,7 @@ final class ImagePreparer {
             LastUse last = usedColumns.getIfPresent(key);
             // The count is approximate, so concurrent uses may count as one.
             long count = last != null && last.isWithin(RECURRENCE_TIME) ? last.recentUseCount() + 1 : 1;
-            usedColumns.put(key, new LastUse(imageId, nowNanos, 0, count));
+            usedColumns.put(key, new LastUse(imageId, nowNanos, 0, count, last != null));
         }
     }
 
@@ -115,6 +120,7 @@ final class ImagePreparer {
     void prepareVersion(TableSchema table, PlanRunner runner) {
         Map<List<String>, Set<String>> columnNamesByKey = usedColumns.asMap().keySet().stream()
                 .filter(column -> column.tableName().equals(table.name()))
+                .filter(column -> table.rowCount() <= MAX_CHEAP_ROW_COUNT || isRepeated(column))
                 .filter(this::countVersion)
                 .collect(Collectors.groupingBy(
                         UsedColumn::keyNames, Collectors.mapping(UsedColumn::columnName, Collectors.toSet())));
@@ -135,6 +141,11 @@ final class ImagePreparer {
         }
     }
 
+    private boolean isRepeated(UsedColumn column) {
+        LastUse use = usedColumns.getIfPresent(column);
+        return use != null && use.isRepeated();
+    }
+
     /** Counts a new version of the table of {@code column}, and returns whether the column is still considered in use. */
     private boolean countVersion(UsedColumn column) {
         return usedColumns
@@ -146,7 +157,8 @@ final class ImagePreparer {
                                                 use.imageId(),
                                                 use.timeNanos(),
                                                 use.laterVersionCount() + 1,
-                                                use.recentUseCount())
+                                                use.recentUseCount(),
+                                                use.isRepeated())
                                         : null)
                 != null;
     }

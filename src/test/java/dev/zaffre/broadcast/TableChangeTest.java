@@ -104,6 +104,20 @@ class TableChangeTest {
     }
 
     @Test
+    void changeOfALargeTableWaitsOnlyForAnImageWhoseUseHasRepeated() {
+        cluster = new StoreCluster(root, 1);
+        table = TestTable.createProducts(cluster, (int) ImagePreparer.MAX_CHEAP_ROW_COUNT + 1);
+        var _ = cluster.acquireDescriptor(table.createSpec(KEY));
+
+        cluster.prepareVersion(cluster.directory, createNextVersion());
+        assertThat(cluster.sumMetric("builds")).isEqualTo(1);
+
+        var _ = cluster.acquireDescriptor(table.createSpec(KEY));
+        cluster.prepareVersion(cluster.directory, createNextVersion());
+        assertThat(cluster.sumMetric("builds")).isEqualTo(2);
+    }
+
+    @Test
     void newWorkerLoadsTheImagesInUseBeforeItJoins() {
         startCluster(Map.of(), false);
 

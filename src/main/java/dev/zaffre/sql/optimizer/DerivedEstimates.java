@@ -103,7 +103,12 @@ final class DerivedEstimates {
             double branchGroupCount = listBranches(input, keys).stream()
                     .mapToDouble(branch -> estimateGroupCount(branch.input(), branch.values()))
                     .sum();
-            return Math.max(1, Math.min(branchGroupCount, countCombinations(input, keys, rowCount)));
+            return Math.max(1, Math.min(branchGroupCount, countCombinations(input, keys, Estimator.MAX_ROW_COUNT)));
+        }
+        if (input instanceof Aggregate finer
+                && !Relations.findIds(keys)
+                        .intersects(Relations.findIds(finer.aggregations().keySet()))) {
+            return Math.min(rowCount, estimateGroupCount(finer.input(), keys));
         }
         return countCombinations(input, keys, rowCount);
     }

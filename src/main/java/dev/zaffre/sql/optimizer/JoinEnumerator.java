@@ -100,7 +100,9 @@ final class JoinEnumerator {
             Scan scan = (Scan) getFirstInput(buildMask).relation();
             double imageRowCount = (double) scan.table().rowCount();
             if (JoinPolicy.fitsImage(imageRowCount, policy.getMaxImageSize(scan.table()))) {
-                joinCost = image == Image.REUSED && isSmallerSide(buildMask, probeMask)
+                joinCost = image == Image.REUSED
+                                && (isSmallerSide(buildMask, probeMask)
+                                        || policy.hasUniqueImage(scan, listKeys(probeMask, buildMask)))
                         ? CostModel.estimateSharedProbeCost(probeRowCount, imageRowCount)
                         : Math.min(joinCost, costs.estimateBroadcastCost(probeRowCount, imageRowCount) + buildCost);
             }
@@ -119,7 +121,7 @@ final class JoinEnumerator {
     }
 
     /**
-     * Returns whether the table {@code buildMask} may count on its shared image. If smaller inputs could probe it for free, every worker
+     * Returns whether the table {@code buildMask} may count on a shared image that does not exist yet. If smaller inputs could probe it for free, every worker
      * would keep the largest table. The groups of a large table count as large only for a dimension.
      */
     private boolean isSmallerSide(int buildMask, int probeMask) {

@@ -15,6 +15,7 @@ import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
+import java.util.Comparator;
 import java.util.List;
 
 /** Decides which tables a join probes as a shared image, and how large an image may be. */
@@ -155,6 +156,19 @@ public record JoinPolicy(Catalog catalog, Estimator estimator, Limits limits) {
                 relation,
                 node -> node instanceof Scan scan
                         && ScanScopes.isScope(scan.table().version()));
+    }
+
+    /** Returns whether a large table already has an image by {@code keys}, in which they are unique. */
+    boolean hasUniqueImage(Scan scan, List<JoinKey> keys) {
+        List<String> names = keys.stream()
+                .map(key -> (ColumnReference) key.right())
+                .distinct()
+                .sorted(Comparator.comparingInt(ColumnReference::index))
+                .map(column -> scan.describeColumn(column).name())
+                .toList();
+        return scan.table().rowCount() >= MIN_LARGE_ROW_COUNT
+                && !catalog.isUnverifiedKey(scan.table(), names)
+                && catalog.isUniqueKey(scan.table(), names);
     }
 
     private boolean isRecurring(TableSchema table) {

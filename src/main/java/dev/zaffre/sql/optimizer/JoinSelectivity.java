@@ -103,10 +103,12 @@ final class JoinSelectivity {
         double domainRatio = multiply(keys, key -> key.leftSize() / key.rightSize());
         boolean isLargerTableReferenced =
                 (leftRowCount > rightRowCount ? domainRatio : 1 / domainRatio) > MIN_DOMAIN_RATIO;
-        double maxRowCount = Math.max(leftRowCount, rightRowCount);
-        return combinationCount <= maxRowCount
-                ? combinationCount
-                : isLargerTableReferenced ? maxRowCount : Math.min(leftRowCount, rightRowCount);
+        if (combinationCount <= Math.max(leftRowCount, rightRowCount)) {
+            return combinationCount;
+        }
+        return isLargerTableReferenced == (leftRowCount > rightRowCount)
+                ? leftRowCount * multiply(keys, key -> key.left().computeOverlap(key.right()))
+                : rightRowCount * multiply(keys, key -> key.right().computeOverlap(key.left()));
     }
 
     private static double multiply(List<KeyValues> keys, ToDoubleFunction<KeyValues> factor) {
