@@ -49,5 +49,10 @@ hash. It matches every spelling, also that of loaded files, but parses each row 
 | Convert text to `UUID` in every statement | Built first. It accepted 17 operators and functions of the differential test's that PostgreSQL refuses, for no driver's sake |
 | Keep the type `UUID` in derived tables | A result would show bytes where it had shown text |
 
+**Evidence.** 1,352 combinations of 26 statements, 13 column types and four declared types ran through psycopg on the previous release and on this one. The
+first run lost `uuid[]` in `INSERT`, and `time` and JSON in unions and text arrays, none of which a test had covered. After their fixes, 11 that had worked
+are refused, all of which put such a value into or beside a `bytea`. Two differ, because JSON in a union or a text array is now normalized. The run also showed
+that an inferred array was described as its element, so asyncpg's string for `tags || $1` was parsed as an array.
+
 **Wrong guess.** Declared text seemed to need no memory of its other uses. But `day BETWEEN $1 AND $1 + 7` had worked only through the last trial,
 so text that one context has read as a date is a date in later arithmetic with an integer.

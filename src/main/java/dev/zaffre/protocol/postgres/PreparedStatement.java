@@ -103,7 +103,8 @@ final class PreparedStatement {
         if (command instanceof Command.Select
                 || (command instanceof Command.Write write
                         && write.commandName().matches("INSERT|UPDATE|DELETE|MERGE"))) {
-            runner.checkRelations(command.findQuery().orElseThrow(), addDeclaredTypes(createNulls(declaredOids)));
+            runner.checkRelations(
+                    command.findQuery().orElseThrow(), addDeclaredTypes(createNulls(declaredOids), declaredOids));
         }
     }
 
@@ -118,8 +119,8 @@ final class PreparedStatement {
                     SqlState.PROTOCOL_VIOLATION,
                     "Bind has %d parameter values, expected %d".formatted(encodedValues.size(), parameterOids.size()));
         }
-        Consumer<List<Integer>> decoder =
-                oids -> consumer.accept(addDeclaredTypes(decodeValues(encodedValues, formats, oids, runner.getZone())));
+        Consumer<List<Integer>> decoder = oids ->
+                consumer.accept(addDeclaredTypes(decodeValues(encodedValues, formats, oids, runner.getZone()), oids));
         revalidateInferredTypes(runner, () -> {
             if (hasUntypedBinaryParameter(formats)) {
                 inferOids(runner, decoder);
@@ -146,10 +147,11 @@ final class PreparedStatement {
         return values;
     }
 
-    private List<@Nullable Object> addDeclaredTypes(List<@Nullable Object> values) {
+    /** Unlike a scalar, an array cannot take the type of its context again, so an inferred one keeps its type in {@code oids} too. */
+    private List<@Nullable Object> addDeclaredTypes(List<@Nullable Object> values, List<Integer> oids) {
         for (int index = 0; index < values.size(); index++) {
-            if (declaredOids.get(index) != UNSPECIFIED_OID) {
-                values.set(index, DeclaredValue.wrapValue(declaredOids.get(index), values.get(index)));
+            if (declaredOids.get(index) != UNSPECIFIED_OID || values.get(index) instanceof List) {
+                values.set(index, DeclaredValue.wrapValue(oids.get(index), values.get(index)));
             }
         }
         return values;
@@ -209,7 +211,7 @@ final class PreparedStatement {
                 .ifPresentOrElse(
                         query -> runner.describeQuery(
                                 query,
-                                addDeclaredTypes(createNulls(oids)),
+                                addDeclaredTypes(createNulls(oids), oids),
                                 description -> consumer.accept(selectList.apply(description))),
                         () -> consumer.accept(List.of()));
     }
@@ -228,9 +230,10 @@ final class PreparedStatement {
     }
 
     private static int getOid(ParameterDescription description) {
-        PostgresType type =
-                description.type().equals(Type.UUID) ? PostgresType.UUID : PostgresType.from(description.type());
-        return description.isArray() ? type.getArrayOid() : type.getOid();
+        boolean hasArrayType = description.type().isArray();
+        Type scalarType = hasArrayType ? description.type().getElementType() : description.type();
+        PostgresType type = scalarType.equals(Type.UUID) ? PostgresType.UUID : PostgresType.from(scalarType);
+        return description.isArray() || hasArrayType ? type.getArrayOid() : type.getOid();
     }
 
     /** In ANY and ALL, a NULL array is equivalent to one whose only element is NULL. */

@@ -100,7 +100,12 @@ final class ParameterBinder {
             return value;
         }
         if (operator.equals("||")) {
-            return Scalars.resolveText(value);
+            boolean isUuid = Type.UUID.equals(parameters.declaredTypes().get(parameter.index()));
+            return isUuid
+                            && operands.stream()
+                                    .noneMatch(operand -> operand.type().isArray())
+                    ? value
+                    : Scalars.resolveText(value);
         }
         boolean addsDays = (operator.equals("+") || operator.equals("-"))
                 && dateIndexes.get(parameter.index())

@@ -112,18 +112,33 @@ final class Coercions {
         parsesUuids = true;
     }
 
+    /** A parameter that has become a column or an element is no longer known as one, so its conversions apply to its whole statement. */
     @Nullable
     Type findOperandType(Type first, Type second) {
-        return Types.findOperandType(first, second, parsesUuids);
+        Type common = Types.findOperandType(first, second, parsesUuids);
+        if (common != null || sentTexts.isEmpty()) {
+            return common;
+        }
+        if (isTextOf(first, second)) {
+            return first;
+        }
+        return isTextOf(second, first) ? second : null;
     }
 
-    boolean isDeclared(Expression value) {
+    /** Returns whether {@code textType} is how a loaded table holds a JSON, a TIME or an array of them. */
+    private static boolean isTextOf(Type textType, Type type) {
+        return textType.isArray() && type.isArray()
+                ? isTextOf(textType.getElementType(), type.getElementType())
+                : textType.equals(Type.VARCHAR) && (type.isJson() || type.equals(Type.TIME));
+    }
+
+    private boolean isDeclared(Expression value) {
         return sentTexts.containsKey(value);
     }
 
     /** Returns {@code value}, or its untyped text if it is a parameter whose declared type does not convert to {@code otherType}. */
     Expression fitDeclared(Expression value, Type otherType) {
-        return isDeclared(value) && findOperandType(value.type(), otherType) == null
+        return isDeclared(value) && Types.findOperandType(value.type(), otherType, parsesUuids) == null
                 ? Objects.requireNonNull(sentTexts.get(value))
                 : value;
     }
@@ -224,14 +239,20 @@ final class Coercions {
             return List.of(toTextKey(left, left.type()), toTextKey(right, left.type()));
         }
         List<Expression> values = fitDeclared(List.of(left, right));
-        return convertOperands(values.getFirst(), values.getLast());
+        return convertOperands(
+                fitUuidText(values.getFirst(), right.type()), fitUuidText(values.getLast(), left.type()));
+    }
+
+    /** A Parquet column without an annotation holds a UUID as bytes. */
+    private Expression fitUuidText(Expression value, Type otherType) {
+        return parsesUuids && value.type().equals(Type.VARCHAR) && !isUntyped(value) && otherType.equals(Type.VARBINARY)
+                ? Scalars.cast(value, Type.UUID)
+                : value;
     }
 
     /** Loaded tables hold JSON and times as text, in any spelling. */
     private static boolean isParsedForComparison(Expression value, Type otherType) {
-        return value.type().equals(Type.VARCHAR)
-                && !isUntyped(value)
-                && (otherType.isJson() || otherType.equals(Type.TIME));
+        return !isUntyped(value) && !otherType.isArray() && isTextOf(value.type(), otherType);
     }
 
     /** Returns the text that all spellings of {@code value} share as a {@code type}, or its own text if it is no such value. */

@@ -292,11 +292,13 @@ record Operators(Coercions coercions) {
                 && values.stream().allMatch(this::isJsonOperand)) {
             throw createUnsupportedError("The operator || of JSONB values is not supported");
         }
-        List<Expression> operands = values.stream()
-                .map(value -> coercions.isDeclared(value)
-                        ? Scalars.resolveText(coercions.fitDeclared(value, Type.VARCHAR))
-                        : value)
-                .toList();
+        boolean hasText =
+                values.stream().anyMatch(value -> value.type().equals(Type.VARCHAR) && !(value instanceof Untyped));
+        List<Expression> operands = hasText
+                ? values
+                : values.stream()
+                        .map(value -> coercions.fitDeclared(value, Type.VARCHAR))
+                        .toList();
         List<Type> types = operands.stream().map(Expression::type).toList();
         if (types.contains(Type.JSONB)) {
             // As in PostgreSQL, a literal beside a JSONB must be JSON.

@@ -134,7 +134,12 @@ public final class Types {
     public static void requireAssignable(Expression value, Type target) {
         Type source = value.type();
         if (!target.equals(Type.VARCHAR)
-                && findOperandType(source, target, /* parsesUuids= */ target.equals(Type.UUID)) == null
+                && !(source.isArray() && target.equals(Type.VARCHAR.toArrayType()))
+                && findOperandType(
+                                source,
+                                target,
+                                /* parsesUuids= */ target.equals(Type.UUID) || target.equals(Type.UUID.toArrayType()))
+                        == null
                 && !(value instanceof Literal && source.equals(Type.VARCHAR))) {
             throw createInvalidError("A column of type %s cannot store a value of type %s without a cast"
                     .formatted(target.getCastName(), source.getCastName()));

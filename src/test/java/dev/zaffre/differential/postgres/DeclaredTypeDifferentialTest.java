@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -49,6 +51,7 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             time    | 10:00            | SELECT ? < INTERVAL '11 hours'
             bpchar  | `1  `            | SELECT id FROM sample WHERE id::text = ?
             bytea   | ä\\\\\\001b        | SELECT ?::text
+            jsonb   | {"b":2,"a":1}    | `SELECT id::text || ? FROM sample WHERE id = 1`
             jsonb   | [1.50]           | SELECT ? = '[1.5]'
             """)
     void aParameterKeepsItsDeclaredType(String type, String text, String sql) throws SQLException {
@@ -68,6 +71,9 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             uuid    | TOKEN      | token::text::bytea = ?
             uuid    | TOKEN      | token::text IN (VALUES (?))
             time    | 01:00:00   | sold_at::time::text = ?
+            time    | 01:00:00   | sold_at::time::text IN (SELECT id::text FROM sample UNION ALL SELECT ?)
+            _time   | {01:00:00} | ARRAY[sold_at::time::text] && ?
+            _uuid   | {TOKEN}    | token::bytea IN (SELECT unnest(?))
             jsonb   | 1          | id::text = ?
             jsonb   | 1          | `'x' || id = 'x' || ?`
             """)
@@ -191,6 +197,43 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
                 assertThat(rows.getString(1)).isEqualTo("{\"limits\": {\"daily\": 1}}");
             }
         }
+    }
+
+    @Test
+    void anArrayOfUuidsIsStoredInItsColumn() throws SQLException {
+        executeSql(connection, "CREATE TABLE token_lists (tokens uuid[])");
+        try (var write = connection.prepareStatement("INSERT INTO token_lists VALUES (?)")) {
+            write.setObject(1, createValue("_uuid", "{TOKEN}"));
+            write.execute();
+        }
+
+        assertThat(readRows(connection, "SELECT id FROM sample, token_lists WHERE token = ANY (tokens)", ""))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {x,y}   ; ARRAY['old']
+            {}      ; ARRAY[quantity]
+            {7}     ; ARRAY[quantity]
+            {TOKEN} ; ARRAY[token]
+            {1.0}   ; ARRAY[to_jsonb(id)]
+            {9:00}  ; ARRAY[sold_at::time]
+            """)
+    void aParameterWhoseContextIsAnArrayIsDescribedAsOne(String text, String array) throws SQLException {
+        String sql = "SELECT (%s || ?)::text FROM sample WHERE id = 1".formatted(array);
+        List<String> outcomes = new ArrayList<>();
+        for (Connection database : List.of(server.getConnection(), connection)) {
+            try (var query = database.prepareStatement(sql)) {
+                String typeName = query.getParameterMetaData().getParameterTypeName(1);
+                query.setObject(1, text.replace("TOKEN", TOKEN), Types.OTHER);
+                try (var rows = query.executeQuery()) {
+                    assertThat(rows.next()).isTrue();
+                    outcomes.add(typeName + " " + rows.getString(1));
+                }
+            }
+        }
+        assertThat(outcomes.getLast()).isEqualTo(outcomes.getFirst());
     }
 
     @Test
