@@ -68,9 +68,11 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
         if (policy.avoidsBroadcasts()) {
             return Relations.containsNode(join.right(), this::mayHaveManyRows);
         }
-        double imageSize = estimateImageSize(estimateBuildRowCount(), buildColumns);
-        return imageSize > JoinPolicy.MAX_BROADCAST_BYTES
-                || imageSize / (hasReliableEstimate() ? 1 : MAX_SIZE_ERROR_FACTOR)
+        // The hard limit does not count on runtime filters, which pass every row if their keys prove too many.
+        return estimateImageSize(fragmenter.estimator.estimateRowCount(join.right()), buildColumns)
+                        > JoinPolicy.MAX_BROADCAST_BYTES
+                || estimateImageSize(estimateBuildRowCount(), buildColumns)
+                                / (hasReliableEstimate() ? 1 : MAX_SIZE_ERROR_FACTOR)
                         > policy.limits().maxImageSize()
                 || isPartitioningFaster(estimateBuildRowCount());
     }
