@@ -164,7 +164,7 @@ public final class CatalogClient {
         if (divergence.isPresent()) {
             return divergence.get();
         }
-        Optional<String> recoveringId = node.findRecoveringCoordinatorId().filter(id -> !node.isResponsive(id));
+        Optional<String> recoveringId = node.getFence().findCoordinatorId().filter(id -> !node.isResponsive(id));
         if (recoveringId.isPresent()) {
             return "the voters wait for a recovery that " + recoveringId.get()
                     + " has not finished. Start it, or make sure that it has stopped and run 'zaffre cluster recover' again";
@@ -237,11 +237,14 @@ public final class CatalogClient {
      * Continues without the unresponsive nodes, which must have stopped. With a quorum, it only removes their unlimited
      * leases. Without one, it replaces the voters, and the result is true: commits that only they had are lost.
      * That takes the logs of half of the voters, unless {@code abandonedIds} names every absent one.
+     *
+     * @param isRevocable whether every node has cluster version 12, and so can continue if this coordinator stops meanwhile
      */
-    public CompletableFuture<Boolean> recoverCluster(Set<String> abandonedIds) {
+    public CompletableFuture<Boolean> recoverCluster(Set<String> abandonedIds, boolean isRevocable) {
         return runOnNodeThread(() -> log.updateMembership(QUORUM_PROBE_TIMEOUT, this::removeAbandonedLeases)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(_ -> forceRecovery(abandonedIds).thenApply(_ -> true)));
+                .exceptionallyCompose(
+                        _ -> forceRecovery(abandonedIds, isRevocable).thenApply(_ -> true)));
     }
 
     /** The response to a message that {@code isRelayed} is relayed too. */
@@ -257,7 +260,7 @@ public final class CatalogClient {
             case Envelope.NoticeResponse(long generation) -> confirmations.recordNotice(senderId, generation);
             case RecoveryResponse response -> {
                 if (recovery == null || !recovery.tryAddResponse(senderId, response)) {
-                    node.sendMessage(senderId, new Envelope.RecoveryRequest(response.recoveryId(), true));
+                    node.sendMessage(senderId, new Envelope.RecoveryRequest(response.recoveryId(), true, false));
                 }
             }
         }
@@ -278,6 +281,9 @@ public final class CatalogClient {
 
     void handleNewGroup() {
         log.restartUpdates();
+        if (recovery != null) {
+            recovery.handleNewGroup();
+        }
     }
 
     private Outcome confirmBatch(LogState state) {
@@ -336,7 +342,7 @@ public final class CatalogClient {
                 .orElse(state);
     }
 
-    private CompletableFuture<VoterGroup> forceRecovery(Set<String> abandonedIds) {
+    private CompletableFuture<VoterGroup> forceRecovery(Set<String> abandonedIds, boolean isRevocable) {
         VoterGroup group = node.findGroup();
         if (group == null) {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, "No connected node has a catalog to recover");
@@ -345,7 +351,7 @@ public final class CatalogClient {
             throw new ZaffreException(ErrorCode.BUSY, "Nothing was recovered: " + describeVoters());
         }
         if (recovery == null || recovery.getResult().isDone()) {
-            recovery = new ForcedRecovery(node, group, voters, abandonedIds);
+            recovery = new ForcedRecovery(node, group, voters, abandonedIds, isRevocable);
         }
         return recovery.getResult();
     }

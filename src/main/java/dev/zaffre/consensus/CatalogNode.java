@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,9 +41,6 @@ public final class CatalogNode {
     /** Voters and lease holders exchange heartbeats at each tick; coordinators and other workers at every fourth. */
     private static final int TICKS_PER_DISCOVERY = 4;
 
-    /** The {@link ForcedRecovery} that has read this node's log. */
-    private record Fence(String coordinatorId, long recoveryId) {}
-
     private final Member self;
     private final Environment environment;
     private final @Nullable LegacyVersion legacyVersion;
@@ -63,7 +59,7 @@ public final class CatalogNode {
 
     private @Nullable Voter voter;
     private @Nullable CatalogClient client;
-    private volatile @Nullable Fence fence;
+    private final RecoveryFence fence = new RecoveryFence(this, this::setFenced);
     private long tickCount;
     private long lastWriteNanos;
 
@@ -169,9 +165,8 @@ public final class CatalogNode {
         return branches;
     }
 
-    /** Returns the id of the coordinator whose recovery has fenced this node. Thread-safe. */
-    Optional<String> findRecoveringCoordinatorId() {
-        return Optional.ofNullable(fence).map(Fence::coordinatorId);
+    RecoveryFence getFence() {
+        return fence;
     }
 
     LogState getCommittedState() {
@@ -330,7 +325,9 @@ public final class CatalogNode {
             return;
         }
         Branch own = createBranch(Objects.requireNonNull(group));
-        boolean isRecovered = fence != null && (other.includes(own) || next.id().historyId() == fence.recoveryId());
+        boolean isRecovered = fence.findRecoveryId()
+                .filter(id -> other.includes(own) || next.id().historyId() == id)
+                .isPresent();
         // A node that has its group only from other nodes has no commits to protect.
         boolean hasNoClaim = hasStartedEmpty
                 && !hasKeptDisk
@@ -394,7 +391,11 @@ public final class CatalogNode {
         } else if (body instanceof Heartbeat heartbeat && heartbeat.requestsReply()) {
             sendMessage(senderId, new Heartbeat());
         } else if (body instanceof RecoveryRequest request) {
-            receiveRecoveryRequest(new Fence(senderId, request.recoveryId()), request.isCancellation());
+            fence.receiveRequest(senderId, request);
+        } else if (body instanceof Envelope.RecoveryDecision decision) {
+            fence.receiveDecision(senderId, decision);
+        } else if (body instanceof Envelope.RecoveryVote vote) {
+            fence.receiveVote(senderId, vote);
         } else if (body instanceof Relay relay && !relay.targetId().equals(self.id())) {
             sendMessage(relay.targetId(), relay);
         } else if (body instanceof Relay relay && client != null) {
@@ -404,37 +405,17 @@ public final class CatalogNode {
         }
     }
 
-    /** A node serves one recovery at a time, so that two cannot both continue from its log. */
-    private void receiveRecoveryRequest(Fence requested, boolean isCancellation) {
-        if (isCancellation) {
-            if (requested.equals(fence)) {
-                setFence(null);
-            }
-        } else if (fence == null
-                || fence.coordinatorId().equals(requested.coordinatorId())
-                || !peers.isResponsive(fence.coordinatorId())) {
-            setFence(requested);
-        }
-    }
-
-    private void setFence(@Nullable Fence next) {
-        fence = next;
+    private void setFenced(boolean isFenced) {
         if (voter != null) {
-            voter.setFenced(next != null);
+            voter.setFenced(isFenced);
         }
-        answerRecovery();
     }
 
-    /** A fence has no timeout. The response is repeated, and its coordinator cancels a recovery that has ended. */
-    private void answerRecovery() {
-        if (fence != null) {
-            sendMessage(
-                    fence.coordinatorId(),
-                    new RecoveryResponse(
-                            voter == null ? null : voter.findLog(),
-                            Objects.requireNonNull(group).hasEntries() ? committedState.version() : null,
-                            fence.recoveryId()));
-        }
+    RecoveryResponse createRecoveryResponse(long recoveryId) {
+        return new RecoveryResponse(
+                voter == null ? null : voter.findLog(),
+                Objects.requireNonNull(group).hasEntries() ? committedState.version() : null,
+                recoveryId);
     }
 
     private boolean mayAdopt(GroupId id) {
@@ -494,7 +475,7 @@ public final class CatalogNode {
             voter.stop();
             formerFingerprints.add(Objects.requireNonNull(group).computeFingerprint());
         }
-        fence = null;
+        fence.clearFence();
         group = next;
         initialLog = log;
         committedState = next.initialState();
@@ -522,7 +503,7 @@ public final class CatalogNode {
         recipientIds.remove(self.id());
         recipientIds.forEach(id -> sendMessage(id, new Heartbeat()));
         branches.removeSilentNodes();
-        answerRecovery();
+        fence.runTick();
         ensureVoterRunning();
         if (voter != null && isLeader && hasCopyOfGroup(Objects.requireNonNull(group))) {
             voter.proposeSuccessor();

@@ -1,6 +1,7 @@
 package dev.zaffre.consensus;
 
 import dev.zaffre.transport.codec.Ignorable;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,8 @@ record Envelope(
 
     record ApplyResponse(long generation) implements ClientMessage {}
 
-    /** Fences a node for a {@link ForcedRecovery} and asks for what it knows, or else ends that fence. */
-    record RecoveryRequest(long recoveryId, boolean isCancellation) implements Body {}
+    /** Fences a node for a {@link ForcedRecovery} and asks for what it knows, or else ends that fence. See {@link RecoveryFence}. */
+    record RecoveryRequest(long recoveryId, boolean isCancellation, boolean isRevocable) implements Body {}
 
     record RecoveryResponse(
             @Nullable VoterLog log, @Nullable CatalogVersion committedVersion, long recoveryId)
@@ -87,4 +88,9 @@ record Envelope(
     record ExpiryNotice(long generation) implements Body {}
 
     record NoticeResponse(long generation) implements ClientMessage {}
+
+    /** A recovery may start {@code next}, whose history has its id, once all of {@code participantIds} have accepted this. */
+    record RecoveryDecision(VoterGroup next, List<String> participantIds) implements Body {}
+
+    record RecoveryVote(long recoveryId, boolean isAccepted) implements Body {}
 }

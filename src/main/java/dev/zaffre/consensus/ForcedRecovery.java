@@ -2,6 +2,7 @@ package dev.zaffre.consensus;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.consensus.Envelope.RecoveryDecision;
 import dev.zaffre.consensus.Envelope.RecoveryRequest;
 import dev.zaffre.consensus.Envelope.RecoveryResponse;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,27 +21,39 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ForcedRecovery {
     private static final Duration COLLECTION_TIME = Duration.ofSeconds(2);
+    private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(5);
 
     private final CatalogNode node;
     private final VoterGroup group;
     private final Set<String> abandonedIds;
+    private final boolean isRevocable;
     private final long id;
     private final Map<String, RecoveryResponse> responsesByNodeId = new TreeMap<>();
     private final CompletableFuture<VoterGroup> result = new CompletableFuture<>();
 
-    ForcedRecovery(CatalogNode node, VoterGroup group, VoterManager voters, Set<String> abandonedIds) {
+    ForcedRecovery(
+            CatalogNode node, VoterGroup group, VoterManager voters, Set<String> abandonedIds, boolean isRevocable) {
         this.node = node;
         this.group = group;
         this.abandonedIds = abandonedIds;
+        this.isRevocable = isRevocable;
         id = node.getEnvironment().getRandom().nextLong();
         node.getPeers()
                 .listResponsiveMembers()
-                .forEach(member -> node.sendMessage(member.id(), new RecoveryRequest(id, false)));
+                .forEach(member -> node.sendMessage(member.id(), new RecoveryRequest(id, false, isRevocable)));
         node.getEnvironment().schedule(COLLECTION_TIME, () -> startEpoch(voters.listCandidates()));
     }
 
     CompletableFuture<VoterGroup> getResult() {
         return result;
+    }
+
+    /** Call it when the node has entered another group. */
+    void handleNewGroup() {
+        VoterGroup current = Objects.requireNonNull(node.findGroup());
+        if (current.id().historyId() == id) {
+            result.complete(current);
+        }
     }
 
     /** Returns false if {@code response} is not for this recovery, or if that has ended. */
@@ -54,17 +68,18 @@ public final class ForcedRecovery {
     private void startEpoch(List<Member> candidates) {
         if (!group.equals(node.findGroup())
                 || !group.listVoterIds().stream().filter(node::isResponsive).allMatch(responsesByNodeId::containsKey)) {
-            result.completeExceptionally(new ZaffreException(
-                    ErrorCode.BUSY,
-                    "The responsive voters changed during the recovery, which had no effect; repeat it"));
+            result.completeExceptionally(createInterruption());
             return;
         }
         LogState state = findLastState();
+        Set<String> participantIds = new TreeSet<>(group.listVoterIds());
         try {
             requireEnoughLogs(group);
             if (state.isFinal()) {
                 // The next voters may have committed without these nodes.
-                requireEnoughLogs(group.createSuccessor(state));
+                VoterGroup successor = group.createSuccessor(state);
+                requireEnoughLogs(successor);
+                participantIds.addAll(successor.listVoterIds());
             }
         } catch (ZaffreException e) {
             result.completeExceptionally(e);
@@ -77,8 +92,18 @@ public final class ForcedRecovery {
             }
         }
         VoterGroup next = group.createNextEpoch(id, VoterSelector.selectVoters(candidates), state);
-        node.announceGroup(next);
-        result.complete(next);
+        if (isRevocable) {
+            participantIds.retainAll(responsesByNodeId.keySet());
+            node.getFence()
+                    .receiveDecision(node.getSelf().id(), new RecoveryDecision(next, List.copyOf(participantIds)));
+        } else {
+            node.announceGroup(next);
+        }
+        node.getEnvironment().schedule(DECISION_TIMEOUT, () -> result.completeExceptionally(createInterruption()));
+    }
+
+    private static ZaffreException createInterruption() {
+        return new ZaffreException(ErrorCode.BUSY, "The responsive voters changed during the recovery; repeat it");
     }
 
     private LogState findLastState() {

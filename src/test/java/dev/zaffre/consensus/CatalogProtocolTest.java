@@ -175,7 +175,7 @@ class CatalogProtocolTest {
         assertThat(getCoordinator(1).readVersion()).isEmpty();
         assertThat(getCoordinator(1).getClient().describeVoters()).contains("[worker-2] do not", "cluster recover");
 
-        CompletableFuture<Boolean> recovery = getCoordinator(1).getClient().recoverCluster(Set.of());
+        CompletableFuture<Boolean> recovery = getCoordinator(1).getClient().recoverCluster(Set.of(), true);
 
         assertGetsLease(getCoordinator(0));
         assertThat(recovery).isCompletedWithValue(true);
@@ -190,7 +190,7 @@ class CatalogProtocolTest {
         startCluster(2, 3, 0);
         VoterGroup group = getCoordinator(0).getNode().findGroup();
 
-        CompletableFuture<Boolean> recovery = getCoordinator(0).getClient().recoverCluster(Set.of());
+        CompletableFuture<Boolean> recovery = getCoordinator(0).getClient().recoverCluster(Set.of(), true);
 
         history.runFor(RESUMPTION_LIMIT);
         assertThat(recovery).isCompletedWithValue(false);

@@ -47,7 +47,7 @@ class CatalogRecoveryTest {
         // Voters with full disks respond, but elect no leader until the recovery has read their logs.
         workers.forEach(worker -> worker.isDiskFull = true);
         workers.forEach(Machine::resume);
-        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of());
+        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of(), true);
         history.runFor(Duration.ofMillis(5_300));
 
         workers.forEach(worker -> worker.isDiskFull = false);
@@ -67,7 +67,7 @@ class CatalogRecoveryTest {
         // Voters with full disks validate leases, but neither commit nor elect a leader.
         cluster.listMachines().forEach(machine -> machine.isDiskFull = true);
         assertThat(history.tryAppend(first, TIMEOUT)).isFalse();
-        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of());
+        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of(), true);
         history.runFor(Duration.ofMillis(4_500));
         assertThat(second.readVersion()).isPresent();
 
@@ -96,8 +96,8 @@ class CatalogRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anInterruptedRecoveryIsNamedAndEndsWithARestartOrARepeat(boolean isRepeated) {
-        interruptRecovery();
+    void anInterruptedRecoveryBesideThePreviousReleaseIsNamedAndEndsWithARestartOrARepeat(boolean isRepeated) {
+        interruptRecovery(/* isRevocable= */ false);
 
         assertThat(second.getClient().describeVoters()).contains("a recovery that coordinator-0 has not finished");
         if (isRepeated) {
@@ -109,21 +109,17 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A fenced voter cannot tell a dead coordinator from one that has started an epoch behind a partition",
-            withExceptions = AssertionError.class)
     void anInterruptedRecoveryEndsWithoutAnOperator() {
-        interruptRecovery();
+        interruptRecovery(/* isRevocable= */ true);
 
         assertAppends(second);
     }
 
     @Test
-    void fencedVotersWaitForASilentRecoveryBecauseItMayContinue() {
+    void fencedVotersOfThePreviousReleaseWaitForASilentRecoveryBecauseItMayContinue() {
         workers.forEach(Machine::pause);
         workers.getFirst().restart(workers.getFirst().disk);
-        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of());
+        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of(), /* isRevocable= */ false);
         history.runFor(Duration.ofSeconds(6));
         // To the others, this is the crash of interruptRecovery. A commit of theirs would be missing from the logs that
         // it has read.
@@ -473,11 +469,11 @@ class CatalogRecoveryTest {
     }
 
     /** The first coordinator dies after its recovery has fenced two other voters. Then the other two return. */
-    private void interruptRecovery() {
+    private void interruptRecovery(boolean isRevocable) {
         workers.forEach(Machine::pause);
         Machine restarted = workers.getFirst();
         restarted.restart(restarted.disk);
-        var _ = first.getClient().recoverCluster(Set.of());
+        var _ = first.getClient().recoverCluster(Set.of(), isRevocable);
         history.runFor(Duration.ofSeconds(6));
         first.kill();
         workers.forEach(Machine::resume);
@@ -531,7 +527,7 @@ class CatalogRecoveryTest {
     }
 
     private CompletableFuture<Boolean> recoverCluster(Machine coordinator, Set<String> abandonedIds) {
-        CompletableFuture<Boolean> recovery = coordinator.getClient().recoverCluster(abandonedIds);
+        CompletableFuture<Boolean> recovery = coordinator.getClient().recoverCluster(abandonedIds, true);
         assertThat(history.runUntil(TIMEOUT, recovery::isDone)).isTrue();
         return recovery;
     }

@@ -99,7 +99,7 @@ class CatalogSimulationTest {
     private void runOperatorStep(Machine machine) {
         switch (random.nextInt(12)) {
             case 0, 1 -> {
-                var _ = pickMachine(cluster.listCoordinators()).getClient().recoverCluster(Set.of());
+                var _ = pickMachine(cluster.listCoordinators()).getClient().recoverCluster(Set.of(), true);
             }
             case 2 -> cluster.restartMachines();
             case 3 -> restoreStartedCopy(machine);

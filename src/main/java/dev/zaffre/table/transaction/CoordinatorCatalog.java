@@ -2,6 +2,7 @@ package dev.zaffre.table.transaction;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Sets;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeOptions;
@@ -34,6 +35,7 @@ import dev.zaffre.table.replica.GarbageCollector.Horizon;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Peer;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -78,6 +80,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
 
     private final Map<Long, StagedFiles> stagedFilesByChangeId = new ConcurrentHashMap<>();
     private final Set<WriteTransaction> openTransactions = ConcurrentHashMap.newKeySet();
+    private final Transport transport;
     private final Peer self;
     private final NodeCatalog parts;
     private final TablePins pins;
@@ -95,7 +98,8 @@ public final class CoordinatorCatalog implements AutoCloseable {
             NodeCatalog parts,
             TablePins pins,
             ReplicaLocations replicaLocations) {
-        self = handlers.transport().getSelf();
+        transport = handlers.transport();
+        self = transport.getSelf();
         this.parts = parts;
         this.pins = pins;
         CatalogService service = parts.service();
@@ -367,7 +371,9 @@ public final class CoordinatorCatalog implements AutoCloseable {
     private CatalogAdministration.Recovery recoverCluster(Set<String> abandonedIds) {
         boolean wasClusterUnknown = bootstrap.isClusterUnknown();
         bootstrap.forceMigration(abandonedIds);
-        boolean isForced = wasClusterUnknown || Futures.getResult(client.recoverCluster(abandonedIds));
+        boolean isRevocable = transport.listConnections().stream()
+                .allMatch(connection -> connection.getProtocolVersion() >= ClusterVersions.THIRD);
+        boolean isForced = wasClusterUnknown || Futures.getResult(client.recoverCluster(abandonedIds, isRevocable));
         awaitLease();
         return new CatalogAdministration.Recovery(isForced, node.listVoterIds());
     }
