@@ -251,28 +251,36 @@ public record ViewPlanner(QueryPlanner planner) {
     public QueryPlan planViewStates(ViewDefinition definition, TableSchema factRows) {
         List<TableSchema> tables = new ArrayList<>(List.of(factRows));
         definition.sources().stream().skip(1).forEach(source -> tables.add(getTable(source.tableName())));
-        return planRows(inputs -> new ViewRelations(definition, inputs.columns()).computeStates(tables));
+        return planRows(
+                definition.listStoredColumns(),
+                inputs -> new ViewRelations(definition, inputs.columns()).computeStates(tables));
     }
 
     /** Returns the plan that merges the rows of {@code states} into one for each group. */
     public QueryPlan planViewMerge(ViewDefinition definition, TableSchema states) {
-        return planRows(inputs -> new ViewRelations(definition, inputs.columns()).mergeStates(states));
+        return planRows(
+                definition.listStoredColumns(),
+                inputs -> new ViewRelations(definition, inputs.columns()).mergeStates(states));
     }
 
     /** Returns the plan that emits the result of {@code createRows}. */
     public QueryPlan planViewPatch(ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows) {
         return planRows(
+                List.of(),
                 inputs -> createRows.apply(new PatchRelations(definition, inputs.columns(), inputs.uniqueKeys())));
     }
 
-    private QueryPlan planRows(Function<BindInputs, ViewRelations.Rows> createRows) {
+    /** The result has the names of {@code columns}, if there are any. */
+    private QueryPlan planRows(List<Column> columns, Function<BindInputs, ViewRelations.Rows> createRows) {
         BindInputs inputs = planner.createInputsWithoutViews(Session.createDefault());
         ViewRelations.Rows rows = createRows.apply(inputs);
         return planner.planLogicalQuery(
                 new LogicalQuery(
                         rows.relation(),
                         rows.outputs(),
-                        Collections.nCopies(rows.outputs().size(), ""),
+                        columns.isEmpty()
+                                ? Collections.nCopies(rows.outputs().size(), "")
+                                : columns.stream().map(Column::name).toList(),
                         /* isVolatile= */ false,
                         new Repeatability(inputs.columns(), inputs.uniqueKeys())),
                 inputs);
