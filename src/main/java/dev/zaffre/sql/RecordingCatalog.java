@@ -38,6 +38,7 @@ final class RecordingCatalog implements Catalog {
     private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
     private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
     private final Map<String, Double> missRatesByTable = new HashMap<>();
+    private final Map<Integer, Boolean> supportsByVersion = new HashMap<>();
     private Authorizer authorizer;
 
     private OptionalInt workerCount = OptionalInt.empty();
@@ -155,7 +156,7 @@ final class RecordingCatalog implements Catalog {
 
     @Override
     public boolean supportsVersion(int clusterVersion) {
-        return catalog.supportsVersion(clusterVersion);
+        return supportsByVersion.computeIfAbsent(clusterVersion, catalog::supportsVersion);
     }
 
     @Override
@@ -180,6 +181,8 @@ final class RecordingCatalog implements Catalog {
             return false;
         }
         return catalog.getAuthorizer().agreesWith(authorizer)
+                && supportsByVersion.entrySet().stream()
+                        .allMatch(entry -> entry.getValue() == catalog.supportsVersion(entry.getKey()))
                 && missRatesByTable.entrySet().stream()
                         .allMatch(entry -> entry.getValue() == catalog.getLookupMissRate(entry.getKey()))
                 && tablesByName.entrySet().stream()

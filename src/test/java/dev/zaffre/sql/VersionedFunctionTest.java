@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.function.FunctionBinder;
@@ -30,6 +31,20 @@ class VersionedFunctionTest {
                 "(?l)",
                 functions -> functions.bindFunction(
                         "substring", List.of(new ColumnReference(0, Type.VARCHAR), Scalars.toLiteral("a|ab"))));
+    }
+
+    @Test
+    void aCachedPlanEndsWithItsClusterVersion() {
+        RetailCatalog catalog = new RetailCatalog();
+        catalog.clusterVersion = ClusterVersions.SECOND;
+        QueryPlanner planner = new QueryPlanner(catalog, Configuration.DEFAULTS);
+        String sql = "SELECT substring(region FROM 'a|ab') FROM store";
+        var _ = planner.plan(sql);
+        assertThat(planner.plan(sql)).isSameAs(planner.plan(sql));
+
+        catalog.clusterVersion = ClusterVersions.THIRD;
+
+        assertThat(planner.plan(sql).toString()).contains("(?l)");
     }
 
     private static void assertWaitsForVersion(String marker, Function<FunctionBinder, Expression> binding) {

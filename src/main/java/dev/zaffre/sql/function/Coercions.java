@@ -127,7 +127,7 @@ final class Coercions {
 
     /** Returns whether {@code textType} is how a loaded table holds a JSON, a TIME or an array of them. */
     private static boolean isTextOf(Type textType, Type type) {
-        return textType.isArray() && type.isArray()
+        return (textType.isArray() && type.isArray())
                 ? isTextOf(textType.getElementType(), type.getElementType())
                 : textType.equals(Type.VARCHAR) && (type.isJson() || type.equals(Type.TIME));
     }
