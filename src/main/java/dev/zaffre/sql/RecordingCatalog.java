@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
@@ -38,7 +39,7 @@ final class RecordingCatalog implements Catalog {
     private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
     private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
     private final Map<String, Double> missRatesByTable = new HashMap<>();
-    private final Map<Integer, Boolean> supportsByVersion = new HashMap<>();
+    private final boolean wasFinalized;
     private Authorizer authorizer;
 
     private OptionalInt workerCount = OptionalInt.empty();
@@ -54,6 +55,11 @@ final class RecordingCatalog implements Catalog {
         this.catalog = catalog;
         this.assumedKeys = assumedKeys;
         authorizer = catalog.getAuthorizer();
+        wasFinalized = isFinalized();
+    }
+
+    private boolean isFinalized() {
+        return catalog.supportsVersion(ClusterVersions.SUPPORTED.newest());
     }
 
     @Override
@@ -156,7 +162,7 @@ final class RecordingCatalog implements Catalog {
 
     @Override
     public boolean supportsVersion(int clusterVersion) {
-        return supportsByVersion.computeIfAbsent(clusterVersion, catalog::supportsVersion);
+        return catalog.supportsVersion(clusterVersion);
     }
 
     @Override
@@ -181,8 +187,7 @@ final class RecordingCatalog implements Catalog {
             return false;
         }
         return catalog.getAuthorizer().agreesWith(authorizer)
-                && supportsByVersion.entrySet().stream()
-                        .allMatch(entry -> entry.getValue() == catalog.supportsVersion(entry.getKey()))
+                && (wasFinalized || !isFinalized())
                 && missRatesByTable.entrySet().stream()
                         .allMatch(entry -> entry.getValue() == catalog.getLookupMissRate(entry.getKey()))
                 && tablesByName.entrySet().stream()
