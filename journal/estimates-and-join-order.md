@@ -65,3 +65,20 @@ Equalities that follow from others are not yet edges of the graph.
 
 A large table that no larger one probes gets no shared image in a self-join, or if its keys repeat. That costs the repeated runs of
 TPC-H Q21 and TPC-DS Q95 their index. A commit of a large table prepares only the columns that were used twice.
+
+## Measurements
+
+Single runs at scale factor 1, on four cores of a busy machine. Equal plans differed by up to three times in CPU time, so only the
+totals and the large changes mean anything. Scale factor 10 was not measured.
+
+| | before | after |
+| --- | --- | --- |
+| TPC-DS, first runs, CPU seconds | 95 | 74 |
+| Its Q37, Q17 and Q72 | 1.2, 3.1, 3.1 | 0.14, 0.46, 0.49 |
+| TPC-DS, repeated runs, CPU seconds | 17.9 | 18.6 |
+| TPC-H, first runs, CPU seconds, with runtime filters | 40 | 39 |
+| A self-join of 6M rows, seconds, with runtime filters | 7.0, then 1.8 | 4.5, then 1.2 |
+| The three one-row inserts after it, seconds | 6.1, 4.1, 4.4 | 0.08, 0.11, 0.11 |
+
+With statistics scaled to factor 10,000 and 300 workers, 12 of the 121 plans had an image estimated at over 3 GB, and now none has.
+Four still had one while that limit counted on runtime filters.
