@@ -34,8 +34,10 @@ public final class CostModel {
     /** Keeping one more distinct key in a worker's cache. */
     private static final double LOOKUP_KEY_COST = 30;
 
-    /** A row that misses costs its worker about 200 ns, and even a fast store as much. */
-    private static final double LOOKUP_MISS_COST = 400;
+    /** A row that misses costs its worker and the key's owner about 600 ns, and even a fast store 200. */
+    private static final double LOOKUP_MISS_COST = 800;
+
+    private static final double MIN_SKEW_FACTOR = 0.5;
 
     /** Testing a row's packed values against a scan's filter. */
     private static final double FILTERED_ROW_COST = 0.5;
@@ -144,6 +146,17 @@ public final class CostModel {
     static double estimateLookupCost(KeyedRows rows, double missRate) {
         return rows.rowCount() * (LOOKUP_HIT_COST + missRate * LOOKUP_MISS_COST)
                 + rows.sumKeys(rows.workerCount()) * LOOKUP_KEY_COST;
+    }
+
+    /**
+     * Returns the cost of looking up the {@code groups} after their aggregation, which have {@code keyCount} distinct keys. Estimates assume
+     * uniform keys. Where even those repeat, skewed ones leave fewer groups that can miss.
+     */
+    static double estimateGroupLookupCost(KeyedRows groups, double keyCount, double missRate) {
+        double fraction = groups.keyCount() / Math.max(1, groups.rowCount());
+        return estimateLookupCost(
+                new KeyedRows(groups.keyCount(), keyCount, groups.workerCount(), true),
+                missRate * Math.clamp(fraction * fraction, MIN_SKEW_FACTOR, 1));
     }
 
     /** Returns the cost of collecting the {@code fraction} of the keys of {@code rows} that pass a lookup, and of semi-joining with them. */

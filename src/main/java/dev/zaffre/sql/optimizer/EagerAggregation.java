@@ -162,8 +162,7 @@ record EagerAggregation(
                 + CostModel.estimateAggregationCost(
                         new KeyedRows(fanOut * rows.rowCount(), groupCount, workerCount, isColocated));
         double eagerCost = CostModel.estimateAggregationCost(rows)
-                + CostModel.estimateLookupCost(
-                        new KeyedRows(rows.keyCount(), keys.keyCount(), workerCount, true), missRate)
+                + CostModel.estimateGroupLookupCost(rows, keys.keyCount(), missRate)
                 + (keepsGroups
                         ? 0
                         : CostModel.estimateAggregationCost(

@@ -77,8 +77,7 @@ record LookupReduction(ColumnRegistry columns, Estimator estimator, ToDoubleFunc
         KeyedRows keys = estimator.describeRows(aggregate.input(), List.of(groupKey));
         double missRate = missRates.applyAsDouble(table);
         double groupCost = LARGE_TABLE_COST_FACTOR * CostModel.estimateAggregationCost(groups)
-                + CostModel.estimateLookupCost(
-                        new KeyedRows(groups.keyCount(), keys.keyCount(), keys.workerCount(), true), missRate);
+                + CostModel.estimateGroupLookupCost(groups, keys.keyCount(), missRate);
         return CostModel.estimateReductionCost(keys, fraction, missRate) + fraction * groupCost < groupCost;
     }
 }
