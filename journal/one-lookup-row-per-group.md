@@ -87,3 +87,36 @@ By those samples, the image's build and load take about 30 ms of CPU in series, 
 | Prefetch the slots of aggregations from 256 KB on, and remove NULL keys after the Bloom filter | Built. Both fell in the profile, but the workers' CPU did not: 663 ms against 674 ms, as means of five alternating rounds that ranged from 625 to 737. Dropped |
 | Broadcast only a Bloom filter of the passing keys | Exact, because every task drops the same keys and the last lookup drops the false positives. It would remove the first aggregation, its exchange and the index, but needs new plan steps and a merge of filters. Not built |
 | One scan, and repair the groups of the keys that changed meanwhile | A key that passes now is complete only if its earlier versions passed too, which a worker that had not cached it cannot know. At 1,000 changes a second, nearly every query has such a key. Not built |
+
+## A rule for every plan
+
+Testers then found partial totals after a left join, in a stored `WITH` query, in a union and in a window. The proof had the wrong direction: it protected only what it recognized.
+
+| option | on one host | on 300 workers, with retries and backup attempts | verdict |
+| --- | --- | --- | --- |
+| The query keeps one version of each row, on each worker | A2 would regain its single scan, at about 560 ms of CPU for 845, by the sum of its steps | Not exact: two workers keep different versions, and a backup attempt a third | Not built |
+| The query reads all caches as of one position of the stream | The same | Changed rows need an undo log, about 150 for an A2. A miss has no earlier version, so each needs a further barrier, and each changed key an agreement of all workers. A gap or a store without a stream needs the next option anyway | Not built |
+| Every key is looked up in one task | Totals by city would aggregate by customer first: about 1,300 ms for 390, going by similar plans | D3 would shuffle its 16.8M rows | Too slow |
+| **The same, unless it is proven unnecessary** | See below | A partition is computed and repeated as a whole, so retries and backups need nothing new, and there is no new message | Chosen |
+
+`LookupVersions` examines the final plan, with its snapshots. A join is exempt only if nothing above it combines rows, or if its key is used only to join. `ColumnLineage` connects columns through every
+function, equi-join and union, in both directions, so an unknown shape costs time rather than a total. Its switch over the plan's nodes has no default. A pinned join needs distinct keys, or else gets the window.
+Joins that feed one aggregation side by side share a snapshot. Groups by a looked-up column alone, even a unique one, count as totals by segment, because a lookup table has no statistics that would tell them apart.
+
+`LookupVersionTest` draws from 8,448 shapes, also as writes. It passed 400 seeds. Of 120, 45 fail without the windows, and 9 without the shared snapshots. Its first store reported each read as a change, and the test passed whatever the plan:
+the coordinator read each changed row and pushed one version to all workers. A second test now shows that workers do disagree.
+
+Three workers shared four cores of a loaded machine, over 8.2M sales. These are the workers' ms of CPU, from one series for each build:
+
+| query | `3268ded8` | `b0c952c3` |
+| --- | --- | --- |
+| A2 | 1,000 | 1,011 |
+| Totals by city | 392 | 384 |
+| Totals by customer and channel | 1,066 | 1,110 |
+| Distinct customers by segment and channel | 1,384 | 1,422 |
+| Totals by customer, of a union of two joins | 3,486 | 5,502 |
+
+A first version sorted the rows for totals by customer and channel, at 3,650 ms. Groups that nothing combines again need no sort.
+
+**A2 did not regain its speed.** Its plan is unchanged, and one scan would need agreement on the keys that changed meanwhile. Of its steps' 870 ms, the first scan's lookups take 408, which one scan needs too.
+The second scan, its probe and the first aggregation take about 300. Without the first scan, A2 takes 1.4 to 1.7 times the CPU. A Bloom filter in place of the image remains the next step.

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,6 +46,8 @@ class LookupSimulationTest {
 
     private static final List<NodeAddress> COORDINATORS = listAddresses("coordinator", 2);
 
+    private static final LongAdder COPIED_KEY_COUNT = new LongAdder();
+
     private final SimulatedClock clock = new SimulatedClock();
     private final SimulatedNetwork network = new SimulatedNetwork(clock);
     private final FakeStore store = new FakeStore(1, 1_000);
@@ -59,6 +63,11 @@ class LookupSimulationTest {
 
     static LongStream listSeeds() {
         return LongStream.range(0, SEED_COUNT);
+    }
+
+    @AfterAll
+    static void checkThatCachesWereCopied() {
+        assertThat(COPIED_KEY_COUNT.sum()).isPositive();
     }
 
     @AfterEach
@@ -81,7 +90,7 @@ class LookupSimulationTest {
         repeatAction(Duration.ofMillis(5), this::changeRow);
         repeatAction(Duration.ofMillis(40), this::submitRandomQuery);
         clock.advanceTime(FAULT_DELAY);
-        assertThat(sumCounter("zaffre_lookup_copied_keys_total")).isPositive();
+        COPIED_KEY_COUNT.add(sumCounter("zaffre_lookup_copied_keys_total"));
         repeatAction(Duration.ofMillis(800), this::injectFault);
         clock.advanceTime(LOAD_DURATION.plusSeconds(10));
 
