@@ -46,7 +46,7 @@ public sealed interface ImageSpec {
     /**
      * The result of a subquery, private to its query. The ROOT fragment of {@code plan} runs on the builder.
      *
-     * @param isSnapshot whether no join probes it, and plans only read its rows
+     * @param isSnapshot whether the query must store its rows, so that they may exceed the size limits of a build side
      * @param hasUniqueKeys whether a probe row is known to have at most one match
      */
     record QueryImage(int id, QueryPlan plan, List<Integer> keys, boolean isSnapshot, boolean hasUniqueKeys)

@@ -115,6 +115,27 @@ class RecoveryTest {
         waitUntilWorkersAreIdle();
     }
 
+    /** Each attempt may drop the filter for other rows, and a lost worker may have built it. */
+    @Test
+    void aPartlyDeliveredResultWithARuntimeFilterResumes() throws IOException {
+        String sql = """
+                SELECT sale_id, md5(CAST(sale_id AS VARCHAR)), p.sku FROM sales
+                JOIN (SELECT product_id, max(sku) AS sku FROM product WHERE category <> 'category_3' GROUP BY 1) p USING (product_id)""";
+        startCluster(Map.of(
+                "spool.memory_limit", "2MB", "spool.disk_limit", "2MB", "planner.force_runtime_filters", "true"));
+        List<String> expected = QueryRows.fetchAll(client, sql);
+        List<String> actual = new ArrayList<>();
+
+        fetchAcrossWorkerLosses(sql, actual);
+
+        assertThat(QueryRows.fetchAll(client, "EXPLAIN " + sql)).anyMatch(line -> line.contains("RuntimeFilter"));
+        expected.sort(null);
+        actual.sort(null);
+        assertThat(actual.equals(expected))
+                .as("%d rows, expected %d", actual.size(), expected.size())
+                .isTrue();
+    }
+
     @Test
     @Timeout(60)
     void aLimitBelowASortEndsAJoinOfTrillionsOfRows() throws IOException {

@@ -39,6 +39,10 @@ class RuntimeFilterTest {
             CREATE TABLE most AS SELECT range AS id, range % 20 AS kind FROM range(20000) WHERE range % 20 > 0;
             CREATE TABLE profiles AS SELECT range AS id, range % 5 AS tier FROM range(1500)""";
 
+    /** Its filters have several pages, and are too large to travel inside a descriptor. */
+    private static final String MANY_KEYS_QUERY =
+            "SELECT count(*), sum(a.id) FROM pairs a JOIN pairs b ON a.position = b.position AND a.id = b.id WHERE b.id <> 5 AND a.id % 3 > 0";
+
     @TempDir
     static Path dataDirectory;
 
@@ -120,6 +124,19 @@ class RuntimeFilterTest {
     }
 
     @Test
+    void rowsAfterALimitFilterTheirBuildSideAndKeepTheirOrder() throws IOException, SQLException {
+        String sql = """
+                SELECT t.position, m.kind FROM (SELECT * FROM pairs ORDER BY position DESC LIMIT 50) t
+                LEFT JOIN most m USING (id) ORDER BY t.position DESC""";
+
+        assertThat(explainQuery(client, sql))
+                .containsOnlyOnce("Scan pairs")
+                .containsSubsequence("Scan most", "RuntimeFilter");
+        assertThat(oracle.runQuery(sql).findDifference(QueryResult.fetch(client, sql), _ -> true))
+                .isEmpty();
+    }
+
+    @Test
     void explainAnalyzeShowsTheRemovedRows() throws IOException {
         assertThat(countRemovedRows("kind = 1")).isEqualTo(38_000);
     }
@@ -160,6 +177,7 @@ class RuntimeFilterTest {
     private static void compareGeneratedJoins(TestCluster testCluster, long salt) throws IOException, SQLException {
         int filteredCount = 0;
         try (ZaffreClient testClient = testCluster.createClient()) {
+            assertSameRows(testClient, MANY_KEYS_QUERY);
             for (int index = 0; index < QUERY_COUNT; index++) {
                 String sql = new JoinTreeGenerator(new Choices(Hashing.combine(Hashing.combine(SEED, salt), index)))
                         .generateQuery();

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RuntimeFilterPlanTest {
     private static final String SELF_JOIN = "SELECT count(*) FROM sales a JOIN sales b USING (customer_id, product_id)"
-            + " WHERE b.sale_date = '2026-01-01' AND b.store_id < 500";
+            + " WHERE b.sale_date < '2025-01-15'";
 
     @Test
     void probeSideIsFilteredInItsScan() {

@@ -9,6 +9,8 @@ import dev.zaffre.join.filter.FilterHeader.Kind;
 import dev.zaffre.join.image.KeyFilter;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,7 +28,7 @@ final class FilterProbe implements RowFilter {
     private final Buffer words;
     private final KeyFilter bloomFilter;
     private final AtomicLong removedRowCount;
-    private long[] hashes = {};
+    private long[] scratch = {};
     private int[] rows = {};
     private int sampledRowCount;
     private int retainedRowCount;
@@ -85,8 +87,8 @@ final class FilterProbe implements RowFilter {
         if (header.kind() == Kind.BITMAP) {
             count = selectInBitmap(keys.getColumn(0).values().slice(0, (long) Long.BYTES * rowCount), rowCount);
         } else {
-            hashes = hashKeys(keys, hashes);
-            count = bloomFilter.selectHashes(hashes, rowCount, rows);
+            scratch = hashKeys(keys, scratch);
+            count = bloomFilter.selectHashes(scratch, rowCount, rows);
         }
         count = removeNullKeys(keys, rows, count);
         removedRowCount.addAndGet(rowCount - count);
@@ -116,21 +118,36 @@ final class FilterProbe implements RowFilter {
     }
 
     private int selectInBitmap(Buffer keys, int rowCount) {
-        long keyAddress = keys.address();
-        long wordAddress = words.address();
-        long firstKey = header.firstKey();
-        long lastBitIndex = getLastBitIndex();
-        int[] selectedRows = rows;
+        long[] bitIndexes = ScratchArrays.ensureLength(scratch, rowCount);
+        scratch = bitIndexes;
+        MemorySegment.copy(keys.asSegment(), ValueLayout.JAVA_LONG_UNALIGNED, 0, bitIndexes, 0, rowCount);
+        convertToBitIndexes(bitIndexes, rowCount, header.firstKey(), getLastBitIndex());
         int count = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long offset = NativeMemory.getLong(keyAddress + 8L * row) - firstKey;
-            // The sign is set for a key outside the bitmap, which then reads the last bit.
-            long outsideMask = (offset | (lastBitIndex - offset)) >> 63;
-            long bitIndex = (offset & ~outsideMask) | (lastBitIndex & outsideMask);
-            selectedRows[count] = row;
-            count += (int) (NativeMemory.getLong(wordAddress + 8 * (bitIndex >>> 6)) >>> bitIndex) & 1;
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            long bits = gatherBits(words.address(), bitIndexes, firstRow, Math.min(rowCount, firstRow + Long.SIZE));
+            for (; bits != 0; bits &= bits - 1) {
+                rows[count++] = firstRow + Long.numberOfTrailingZeros(bits);
+            }
         }
         return count;
+    }
+
+    /** A key outside the bitmap gets the last bit. A loop of its own vectorizes. */
+    private static void convertToBitIndexes(long[] keys, int count, long firstKey, long lastBitIndex) {
+        for (int index = 0; index < count; index++) {
+            long offset = keys[index] - firstKey;
+            long outsideMask = (offset | (lastBitIndex - offset)) >> 63;
+            keys[index] = (offset & ~outsideMask) | (lastBitIndex & outsideMask);
+        }
+    }
+
+    private static long gatherBits(long address, long[] bitIndexes, int firstRow, int endRow) {
+        long bits = 0;
+        for (int row = endRow - 1; row >= firstRow; row--) {
+            long bitIndex = bitIndexes[row];
+            bits = 2 * bits + ((NativeMemory.getLong(address + 8 * (bitIndex >>> 6)) >>> bitIndex) & 1);
+        }
+        return bits;
     }
 
     private boolean isBitmapEmpty(long minimum, long maximum) {

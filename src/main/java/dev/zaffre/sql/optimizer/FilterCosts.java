@@ -22,12 +22,16 @@ public record FilterCosts(PlanningContext context) {
     /** One filter has at most this many words, which is 256 MB. */
     public static final int MAX_WORD_COUNT = 1 << 25;
 
+    /** After an image has proved too large, a join with a table above this part of the limit is likely to be partitioned. */
+    private static final int FALLBACK_SIZE_DIVISOR = 8;
+
     private static final double MAX_RETAINED_FRACTION = 0.7;
-    private static final double TEST_COST = 2;
+    private static final double TEST_COST = 3;
     private static final double SCAN_COST = 1.5;
-    private static final double DECODE_COST = 3;
+    private static final double DECODE_COST = 1.5;
+    private static final double SHARED_PROBE_COST = 15;
     private static final double LOOKUP_COST = 100;
-    private static final double BUILD_COST = 60;
+    private static final double BUILD_COST = 100;
     private static final double SORT_COST = 100;
 
     /** A key is sent to its builder while other cores wait, and each worker then gets its share of the filter. */
@@ -94,10 +98,14 @@ public record FilterCosts(PlanningContext context) {
 
     /** Returns whether a join reads {@code right} at no cost to the query, or by key, so that a filter of it saves nothing. */
     boolean isSharedOrLookup(Relation right) {
-        return right instanceof Scan scan
-                && (scan.findLookupKey() != null
-                        || (context.joinPolicy().isShareable(scan.table())
-                                && context.joinPolicy().shouldShareImage(scan)));
+        if (!(right instanceof Scan scan)) {
+            return false;
+        }
+        JoinPolicy policy = context.joinPolicy();
+        long maxImageSize = policy.limits().maxImageSize() / (policy.avoidsBroadcasts() ? FALLBACK_SIZE_DIVISOR : 1);
+        return scan.findLookupKey() != null
+                || (policy.isShareable(scan.table())
+                        && JoinPolicy.fitsImage((double) scan.table().rowCount(), maxImageSize));
     }
 
     double estimateBuildCost(Join join) {
@@ -156,9 +164,12 @@ public record FilterCosts(PlanningContext context) {
 
     /** Returns the distinct {@code keys} of {@code rows}. */
     public double estimateKeyCount(Relation rows, List<Expression> keys) {
-        return Math.min(
-                estimateRowCount(rows),
-                context.estimator().estimateGroupCount(rows, context.columns().list(Relations.findIds(keys))));
+        return Math.min(estimateRowCount(rows), estimateGroupCount(rows, keys));
+    }
+
+    /** As {@link #estimateKeyCount}, before the filters of later joins. */
+    double estimateGroupCount(Relation rows, List<Expression> keys) {
+        return context.estimator().estimateGroupCount(rows, context.columns().list(Relations.findIds(keys)));
     }
 
     private double estimateEvaluationCost(Relation node) {
@@ -172,7 +183,10 @@ public record FilterCosts(PlanningContext context) {
                                 .reduce(1, Double::sum);
             }
             case Join join ->
-                estimateBuildCost(join) + estimateProbeCost(join) + TEST_COST * estimateRowCount(join.left());
+                isSharedOrLookup(join.right())
+                        ? Math.min(SHARED_PROBE_COST, estimateHashCost(Estimator.countLargestTable(join.right())))
+                                * estimateRowCount(join.left())
+                        : estimateBuildCost(join) + estimateProbeCost(join);
             case RuntimeFilter filter -> TEST_COST * estimateRowCount(filter.input());
             default -> estimateNodeCost(node);
         };
@@ -193,6 +207,6 @@ public record FilterCosts(PlanningContext context) {
 
     /** Returns the cost of a row in a hash table of {@code keyCount} keys. A large one misses the CPU cache, or is partitioned. */
     private static double estimateHashCost(double keyCount) {
-        return keyCount < 30_000 ? 4 : keyCount < 200_000 ? 12 : 50;
+        return keyCount < 50_000 ? 4 : keyCount < 200_000 ? 10 : 100;
     }
 }

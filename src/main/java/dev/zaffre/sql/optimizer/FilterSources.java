@@ -117,9 +117,12 @@ record FilterSources(
         }
     }
 
+    /** The join with a shared image cannot be dropped, so it must be cheap and certain to remove rows. */
     private boolean isDimension(Relation rows, List<Expression> keys) {
         return rows instanceof Scan scan
-                && context.joinPolicy().isShareable(scan.table())
+                && !scan.filters().isEmpty()
+                && keys.size() == 1
+                && new FilterCosts(context).isSharedOrLookup(scan)
                 && context.joinPolicy().shouldShareImage(scan, keys)
                 && scan.columns().keySet().containsAll(keys)
                 && !context.estimator().repeatsKeys(scan, keys)

@@ -128,8 +128,7 @@ record RepeatableSuperset(Estimator estimator, boolean keepsFilters, UnaryOperat
         Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>(aggregate.aggregations());
         aggregations
                 .entrySet()
-                .removeIf(entry ->
-                        !readIds.get(entry.getKey().index()) || entry.getValue().isApproximateSum());
+                .removeIf(entry -> !readIds.get(entry.getKey().index()) || !isRepeatable(entry.getValue()));
         if (needsEqualRows || !aggregations.isEmpty()) {
             List<? extends Expression> values =
                     Relations.listExpressions(new Aggregate(aggregate.input(), aggregate.keys(), aggregations));
@@ -144,6 +143,14 @@ record RepeatableSuperset(Estimator estimator, boolean keepsFilters, UnaryOperat
                 ? null
                 : relaxNode(aggregate.input(), Relations.intersect(readIds, findIds(aggregate.keys())), false);
         return input == null ? null : input.addRows();
+    }
+
+    /** Any other function may depend on the order of its rows. */
+    private static boolean isRepeatable(Aggregation aggregation) {
+        return switch (aggregation.function()) {
+            case COUNT_ROWS, COUNT, MIN, MAX, SUM, SUM_OR_ZERO -> !aggregation.isApproximateSum();
+            default -> false;
+        };
     }
 
     private @Nullable Rows relaxJoin(Join join, BitSet readIds, boolean needsEqualRows) {

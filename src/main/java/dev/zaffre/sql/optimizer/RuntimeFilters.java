@@ -37,6 +37,9 @@ final class RuntimeFilters {
 
     private static final int MAX_FILTER_COUNT = 48;
 
+    /** A join with a shared image cannot be dropped, and makes the workers store derived files. */
+    private static final double MAX_SHARED_IMAGE_FRACTION = 0.25;
+
     /** {@code fractionsByTarget} has the retained fraction of each target that gains from the filter, by its index. */
     private record Choice(
             Candidate source,
@@ -198,7 +201,9 @@ final class RuntimeFilters {
         for (int index = 0; index < targets.size(); index++) {
             Target target = targets.get(index);
             double fraction = sourceFraction * estimateMatchedFraction(target, source);
-            double targetSaving = costs.estimateSaving(target, fraction);
+            double targetSaving = source.kind() == KeySource.Kind.SHARED_IMAGE && fraction > MAX_SHARED_IMAGE_FRACTION
+                    ? 0
+                    : costs.estimateSaving(target, fraction);
             if ((targetSaving > 0 || isForced) && !hasFilter(target, source)) {
                 fractionsByTarget.put(index, fraction);
                 saving += targetSaving;
@@ -224,8 +229,13 @@ final class RuntimeFilters {
         }
         Relation matches = new Join(JoinKind.SEMI, target.rows(), Relations.extend(source.rows(), copies), conditions);
         Estimator estimator = context.estimator();
-        return Math.min(
-                1, estimator.estimateRowCount(matches) / Math.max(1, estimator.estimateRowCount(target.rows())));
+        double fraction = estimator.estimateRowCount(matches) / Math.max(1, estimator.estimateRowCount(target.rows()));
+        // Several keys are often correlated, and a join's estimate takes both sides to be samples of all combinations.
+        double minFraction = copies.size() == 1
+                ? 0
+                : costs.estimateGroupCount(source.rows(), source.keys())
+                        / costs.estimateGroupCount(target.rows(), target.keys());
+        return Math.min(1, Math.max(fraction, minFraction));
     }
 
     private static boolean hasFilter(Target target, Candidate source) {

@@ -102,11 +102,20 @@ final class PlanBuilder {
 
     /** Returns the id of the image of {@code snapshot}, which it adds with the plan of {@code planRows} on the first call. */
     int addSnapshot(Snapshot snapshot, Supplier<QueryPlan> planRows) {
+        return addStoredRows(snapshot, /* isSnapshot= */ true, planRows);
+    }
+
+    /** As {@link #addSnapshot}, but within the size limits of a build side, above which the query falls back to partitioned joins. */
+    int addProbeSide(Snapshot snapshot, Supplier<QueryPlan> planRows) {
+        return addStoredRows(snapshot, /* isSnapshot= */ false, planRows);
+    }
+
+    private int addStoredRows(Snapshot snapshot, boolean isSnapshot, Supplier<QueryPlan> planRows) {
         Integer imageId = outermost.imageIdsBySnapshot.get(snapshot);
         if (imageId == null) {
             QueryPlan plan = planRows.get();
-            imageId = outermost.addImage(id ->
-                    new ImageSpec.QueryImage(id, plan, List.of(), /* isSnapshot= */ true, /* hasUniqueKeys= */ false));
+            imageId = outermost.addImage(
+                    id -> new ImageSpec.QueryImage(id, plan, List.of(), isSnapshot, /* hasUniqueKeys= */ false));
             outermost.imageIdsBySnapshot.put(snapshot, imageId);
         }
         return imageId;

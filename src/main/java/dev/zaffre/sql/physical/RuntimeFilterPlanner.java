@@ -77,7 +77,7 @@ record RuntimeFilterPlanner(Fragmenter fragmenter) {
         List<ColumnReference> layout =
                 fragmenter.columns.list(Relations.intersect(readIds, Relations.findOutputs(join.left())));
         Snapshot snapshot = new Snapshot(join.left(), layout);
-        int imageId = fragmenter.builder.addSnapshot(snapshot, () -> fragmenter.createNestedPlan(join.left(), layout));
+        int imageId = fragmenter.builder.addProbeSide(snapshot, () -> fragmenter.createNestedPlan(join.left(), layout));
         Relation left = order.isEmpty() ? snapshot : new Sort(snapshot, order, 0, Relation.UNLIMITED);
         return fragmenter.builder.planWithStoredSide(
                 join.left(),

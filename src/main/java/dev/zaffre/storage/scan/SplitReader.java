@@ -29,7 +29,6 @@ import dev.zaffre.storage.segment.RowMask;
 import dev.zaffre.storage.segment.Rows;
 import dev.zaffre.storage.segment.SegmentLayout.StoredChunk;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,32 +63,31 @@ final class SplitReader {
         this.outputs = outputs;
         batchSize = Math.clamp(Batch.MAX_BYTE_COUNT / (8L * outputs.size() + 1), 1, context.getBatchSize());
         memory = context.getMemory();
-        // A stored key is tested before any joined column, whose rows may each cost a probe.
+        List<KeySelector> keySelectors = keyFilters.stream()
+                .map(filter -> new KeySelector(
+                        filter.columnIndexes(), filter.probeFactory().get()))
+                .toList();
+        conditions.forEach(condition -> filters.add(new Selector(condition, context)));
         int storedConditionCount = (int) conditions.stream()
                 .takeWhile(condition ->
                         Expressions.findColumns(condition.expression()).length() <= storedColumnCount)
                 .count();
-        List<SplitFilter> storedKeyTests = new ArrayList<>();
-        List<SplitFilter> joinedKeyTests = new ArrayList<>();
-        for (ScanKeyFilter keyFilter : keyFilters) {
-            KeySelector selector = new KeySelector(
-                    keyFilter.columnIndexes(), keyFilter.probeFactory().get());
-            filters.add(selector::filterByBounds);
-            (Collections.max(keyFilter.columnIndexes()) < storedColumnCount ? storedKeyTests : joinedKeyTests)
-                    .add(selector);
+        // A comparison of packed values is cheaper than a runtime filter. The matches of a join are rarely selective.
+        int comparisonCount = conditions.size();
+        while (comparisonCount > storedConditionCount
+                && (conditions.get(comparisonCount - 1) instanceof Residual
+                        || conditions.get(comparisonCount - 1) instanceof NullTest)) {
+            comparisonCount--;
         }
+        filters.addAll(comparisonCount, keySelectors);
         if (threshold != null) {
-            (threshold.getColumnIndex() < storedColumnCount ? storedKeyTests : joinedKeyTests)
-                    .add(load -> applyThreshold(threshold, load));
+            // A stored key is tested before any joined column, whose rows may each cost a probe.
+            filters.add(
+                    threshold.getColumnIndex() < storedColumnCount ? storedConditionCount : filters.size(),
+                    load -> applyThreshold(threshold, load));
         }
-        List<Selector> selectors = conditions.stream()
-                .map(condition -> new Selector(condition, context))
-                .toList();
-        filters.addAll(blockSelectors);
-        filters.addAll(selectors.subList(0, storedConditionCount));
-        filters.addAll(storedKeyTests);
-        filters.addAll(selectors.subList(storedConditionCount, selectors.size()));
-        filters.addAll(joinedKeyTests);
+        filters.addAll(0, blockSelectors);
+        keySelectors.forEach(selector -> filters.addFirst(selector::filterByBounds));
     }
 
     private static boolean applyThreshold(TopNThreshold threshold, SplitLoad load) {
