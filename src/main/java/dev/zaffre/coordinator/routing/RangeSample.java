@@ -50,6 +50,9 @@ public final class RangeSample {
     /** About 30 keys for each of 4,800 partitions. */
     private static final int MAX_SIZE_FACTOR = 32;
 
+    /** A string takes several times the heap of a number. */
+    private static final int MAX_STRING_SIZE_FACTOR = 8;
+
     private static final Literal MAX_STRING_LENGTH = Literal.of(Type.BIGINT, 256L);
 
     private final Map<Integer, List<List<Literal>>> keysByFragment = new HashMap<>();
@@ -91,7 +94,10 @@ public final class RangeSample {
                 SELECTIVITY_MARGIN
                         * (double) Math.max(1, estimateOutputRows(plan, fragment))
                         / (double) Math.max(1, splits.getEstimatedRowCount()));
-        int sizeFactor = Math.clamp(estimateOutputRows(plan, fragment) / ROWS_PER_SIZE_FACTOR, 1, MAX_SIZE_FACTOR);
+        List<Type> types = fragment.root().getOutputTypes();
+        boolean hasStrings = order.stream().anyMatch(key -> types.get(key.columnIndex()).getLayout() == Layout.STRING);
+        int sizeFactor = Math.clamp(
+                estimateOutputRows(plan, fragment) / ROWS_PER_SIZE_FACTOR, 1, hasStrings ? MAX_STRING_SIZE_FACTOR : MAX_SIZE_FACTOR);
         List<Split> sampledSplits =
                 chooseSplits(splits, sizeFactor * (int) Math.min(MAX_SPLIT_COUNT, MAX_DENSE_SPLIT_COUNT / selectivity));
         long rowCount = sampledSplits.stream().mapToLong(Split::rowCount).sum();
