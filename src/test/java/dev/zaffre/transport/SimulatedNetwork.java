@@ -141,4 +141,9 @@ public final class SimulatedNetwork {
                 new Class<?>[] {type},
                 (_, method, arguments) -> handler.apply(method.getName(), arguments)));
     }
+
+    /** Makes the established {@code connection} appear to lead to a release that supports no later cluster version. */
+    public static void setProtocolVersion(Connection connection, int version) {
+        connection.setPeer(connection.getPeer(), version);
+    }
 }
