@@ -28,7 +28,7 @@ public final class BitPacking {
         if (width == Long.SIZE) {
             packWords(values, count, base, new Buffer(target, 8L * count));
         } else if (width == Integer.SIZE) {
-            packInts(values, count, base, new Buffer(target, 4L * count));
+            packInts(values, count, base, target);
         } else if (width > 0) {
             // Groups of eight values end at a byte boundary.
             int groupedCount = 2 * width <= MAX_UNALIGNED_WIDTH ? count & -Byte.SIZE : 0;
@@ -52,6 +52,10 @@ public final class BitPacking {
     static void unpack(long source, int width, int firstIndex, int count, long base, Buffer target) {
         if (width == 0) {
             fillWords(base, count, target);
+            return;
+        }
+        if (width == Integer.SIZE && count < MIN_SIMD_COUNT) {
+            unpackInts(source + 4L * firstIndex, count, base, target);
             return;
         }
         // The SIMD kernel reads and writes whole registers, so the last values are left to the scalar one.
@@ -83,9 +87,10 @@ public final class BitPacking {
         }
     }
 
-    private static void packInts(Buffer values, int count, long base, Buffer target) {
+    private static void packInts(Buffer values, int count, long base, long target) {
+        long source = values.slice(0, 8L * count).address();
         for (int index = 0; index < count; index++) {
-            target.setInt(index, (int) (values.getLong(index) - base));
+            NativeMemory.setInt(target + 4L * index, (int) (NativeMemory.getLong(source + 8L * index) - base));
         }
     }
 
@@ -136,6 +141,15 @@ public final class BitPacking {
             target += bitCount >>> 3;
             word >>>= bitCount & ~7;
             bitCount &= 7;
+        }
+    }
+
+    private static void unpackInts(long sourceAddress, int count, long base, Buffer target) {
+        long targetAddress = target.slice(0, 8L * count).address();
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(
+                    targetAddress + 8L * index,
+                    base + Integer.toUnsignedLong(NativeMemory.getInt(sourceAddress + 4L * index)));
         }
     }
 

@@ -48,12 +48,22 @@ final class IntegerEncoder {
 
     /** As {@link #encode}, with a width of 0, 32 or 64 bits. */
     static long encodeAligned(long values, int count, long target) {
-        Offsets offsets = measureOffsets(new Buffer(values, 8L * count), count);
-        int width = Math.ceilDiv(countBits(offsets.span()), Integer.SIZE) * Integer.SIZE;
+        Buffer words = new Buffer(values, 8L * count);
+        long first = count == 0 ? 0 : words.getLong(0);
+        // The distances from the first value bound the range. Their OR is vectorized, unlike a minimum and a maximum.
+        long centeredBase = first - (1L << (Integer.SIZE - 1));
+        long offsetBits = 0;
+        long differingBits = 0;
+        for (int index = 0; index < count; index++) {
+            offsetBits |= words.getLong(index) - centeredBase;
+            differingBits |= words.getLong(index) ^ first;
+        }
+        int width = differingBits == 0 ? 0 : Math.ceilDiv(countBits(offsetBits), Integer.SIZE) * Integer.SIZE;
+        long base = width == 0 ? first : centeredBase;
         NativeMemory.setByte(target, (byte) 0);
         NativeMemory.setByte(target + 1, (byte) width);
-        NativeMemory.setLong(target + 2, offsets.base());
-        return BitPacking.pack(offsets.values(), count, offsets.base(), width, target + FrameFormat.PACKED_HEADER_SIZE);
+        NativeMemory.setLong(target + 2, base);
+        return BitPacking.pack(words, count, base, width, target + FrameFormat.PACKED_HEADER_SIZE);
     }
 
     private static long writeOffsets(Offsets offsets, long headerAddress, long address) {

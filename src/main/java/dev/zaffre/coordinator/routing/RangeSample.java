@@ -95,9 +95,12 @@ public final class RangeSample {
                         * (double) Math.max(1, estimateOutputRows(plan, fragment))
                         / (double) Math.max(1, splits.getEstimatedRowCount()));
         List<Type> types = fragment.root().getOutputTypes();
-        boolean hasStrings = order.stream().anyMatch(key -> types.get(key.columnIndex()).getLayout() == Layout.STRING);
+        boolean hasStrings =
+                order.stream().anyMatch(key -> types.get(key.columnIndex()).getLayout() == Layout.STRING);
         int sizeFactor = Math.clamp(
-                estimateOutputRows(plan, fragment) / ROWS_PER_SIZE_FACTOR, 1, hasStrings ? MAX_STRING_SIZE_FACTOR : MAX_SIZE_FACTOR);
+                estimateOutputRows(plan, fragment) / ROWS_PER_SIZE_FACTOR,
+                1,
+                hasStrings ? MAX_STRING_SIZE_FACTOR : MAX_SIZE_FACTOR);
         List<Split> sampledSplits =
                 chooseSplits(splits, sizeFactor * (int) Math.min(MAX_SPLIT_COUNT, MAX_DENSE_SPLIT_COUNT / selectivity));
         long rowCount = sampledSplits.stream().mapToLong(Split::rowCount).sum();

@@ -60,10 +60,9 @@ public final class PartitionedRows {
     public void addRows(int partition, Batch batch) {
         for (int firstRow = 0; firstRow < batch.rowCount(); ) {
             Batch slice = batch.sliceWithin(firstRow, context.getBatchSize(), RowCursor.MAX_BYTE_COUNT);
-            Buffer frame = isSpilling ? encoder.encode(slice) : encoder.encodeAligned(slice);
-            openBytes = scratchMemory.grow(openBytes, openSize + frame.size());
-            frame.copyTo(0, openBytes, openSize, frame.size());
-            openSize += frame.size();
+            long maxSize = BatchEncoder.getMaxEncodedSize(slice);
+            openBytes = scratchMemory.grow(openBytes, openSize + maxSize);
+            openSize += encoder.encode(slice, openBytes.slice(openSize, maxSize), /* isAligned= */ !isSpilling);
             openPartitions.add(partition);
             firstRow += slice.rowCount();
         }

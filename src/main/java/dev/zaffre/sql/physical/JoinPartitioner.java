@@ -9,6 +9,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Scalars;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,14 @@ record JoinPartitioner(Fragmenter fragmenter, Join join) {
         return layout.size() - 1;
     }
 
+    /** Zeros spare a column the NULL flags, which every step of the exchange would copy. */
+    private static Literal createPadding(Type type) {
+        if (type.isInteger()) {
+            return Literal.of(type, 0L);
+        }
+        return Literal.of(type, type.isExactNumeric() ? BigDecimal.ZERO : null);
+    }
+
     /** Moves the columns of {@code side} to {@code positions}, and drops the rows with a NULL among the first {@code nonNullCount}. */
     private RowStream alignColumns(
             RowStream side, int nonNullCount, List<Integer> positions, List<ColumnReference> layout, Literal isBuild) {
@@ -81,7 +90,7 @@ record JoinPartitioner(Fragmenter fragmenter, Join join) {
         List<ColumnReference> aligned = new ArrayList<>();
         for (ColumnReference column : layout) {
             int index = positions.indexOf(aligned.size());
-            Literal padding = aligned.size() == layout.size() - 1 ? isBuild : new Literal(column.type(), null);
+            Literal padding = aligned.size() == layout.size() - 1 ? isBuild : createPadding(column.type());
             aligned.add(index >= 0 ? side.layout().get(index) : fragmenter.columns.assign(padding, constants));
         }
         List<Expression> filters = side.layout().subList(0, nonNullCount).stream()

@@ -1,27 +1,27 @@
 package dev.zaffre.coordinator.scheduling;
 
-import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.plan.PlanNode;
-import dev.zaffre.plan.Output;
-import dev.zaffre.plan.Fragment;
-import dev.zaffre.transport.SimulatedNetwork;
-import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
-import dev.zaffre.common.Configuration;
-import dev.zaffre.common.ClusterVersions;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.Configuration;
 import dev.zaffre.common.SystemClock;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.WorkerStates;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.SimulatedNetwork;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,11 +67,19 @@ class ClusterViewTest {
         assertThat(placeConstantQuery(view).maxStreamCount()).isEqualTo(Limits.DEFAULT_MAX_STREAM_COUNT);
 
         SimulatedNetwork.setProtocolVersion(workers.getLast().getConnection(), ClusterVersions.SECOND);
-        assertThat(placeConstantQuery(new ClusterView(2, workers, SystemClock.INSTANCE)).maxStreamCount()).isEqualTo(Limits.VERSION_11);
+        assertThat(placeConstantQuery(new ClusterView(2, workers, SystemClock.INSTANCE))
+                        .maxStreamCount())
+                .isEqualTo(Limits.VERSION_11);
     }
 
     private static Limits placeConstantQuery(ClusterView members) {
-        Fragment root = new Fragment(0, new PlanNode.Values(List.of(), List.of()), Fragment.Placement.ROOT, new Output.Gather(null), 1, null);
+        Fragment root = new Fragment(
+                0,
+                new PlanNode.Values(List.of(), List.of()),
+                Fragment.Placement.ROOT,
+                new Output.Gather(null),
+                1,
+                null);
         QueryPlan plan = new QueryPlan(List.of(), List.of(), List.of(root), false, 1, 0);
         return new AttemptPlanner(_ -> null, Configuration.DEFAULTS, SystemClock.INSTANCE, () -> 1)
                 .placeAttempt(new LayoutRequest(plan, null, Map.of()), members, Set.of(), Set.of(), false, 1)
