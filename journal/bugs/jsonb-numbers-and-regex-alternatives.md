@@ -14,4 +14,8 @@ POSIX's full rule for groups, which needs a second pass over each match.
 Both wait for cluster version 12. A materialized view from before keeps its expressions, also when a wider column binds it again, so it no longer answers such
 queries.
 
+**Cost.** Medians of five executions over 1M short values with a fraction, on one worker of a busy machine, before and after: a JSONB equality 103 and 363 ms,
+`count(DISTINCT)` of JSONB 216 and 1,009 ms, and `regexp_replace` with `Mr|Mrs` 349 and 361 ms. The key decodes each value to a Java string. A kernel on the
+bytes should recover most of that, and was not built.
+
 **Tests.** `arrays-and-json.sql`, `queries.sql`, `RegexTest.aMarkedPatternFindsTheLongestOfTheLeftmostMatches` and `VersionedFunctionTest`.
