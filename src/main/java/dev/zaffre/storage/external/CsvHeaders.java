@@ -6,6 +6,7 @@ import dev.zaffre.plan.external.CsvOptions;
 import dev.zaffre.storage.external.CsvValues.ValueKind;
 import dev.zaffre.storage.file.ColumnNames;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,6 +21,16 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
 
     private static final Predicate<String> IS_IDENTIFIER =
             Pattern.compile("[\\p{Ll}_][\\p{Ll}\\d_]*").asMatchPredicate();
+
+    /** Text that is made of digits: an amount such as {@code $5} or {@code 5%}, a time, a telephone number, a hash or a UUID. */
+    private static final Predicate<String> IS_CODE =
+            Pattern.compile("[^\\p{L}\\d]*+\\d\\P{L}*+|[\\p{XDigit}-]{16,}+").asMatchPredicate();
+
+    private static final Predicate<String> IS_YEAR =
+            Pattern.compile("(19|20)\\d\\d").asMatchPredicate();
+
+    /** The share of the rows with the form of a header is the probability that a first row is taken for one. */
+    private static final double MAX_IDENTIFIER_ROW_FRACTION = 0.01;
 
     /** A record of the start of a file. */
     record Line(List<String> fields, long number) {
@@ -55,11 +66,21 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
 
         /** A symbol such as {@code -} or {@code ?} may stand for a missing value. */
         boolean hasEvidentName() {
-            return differsInType() && name.codePoints().anyMatch(Character::isLetterOrDigit);
+            return (differsInType() || (hasOnlyCodes() && !IS_CODE.test(name)))
+                    && name.codePoints().anyMatch(Character::isLetterOrDigit);
         }
 
         boolean matchesInType() {
             return isTyped() && CsvValues.isTyped(name) && !differsInType();
+        }
+
+        /** Returns whether {@code name} has the form of the values, and that is not free text. */
+        boolean matchesInForm() {
+            return matchesInType() || (hasOnlyCodes() && IS_CODE.test(name));
+        }
+
+        private boolean hasOnlyCodes() {
+            return !values.isEmpty() && !isTyped() && values.stream().allMatch(IS_CODE);
         }
 
         boolean mayBeValue() {
@@ -124,8 +145,8 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
         if (namesTableColumns(first)
                 || hasUnnamedIndex(first, rest)
                 || (columns.stream().anyMatch(SampledColumn::hasEvidentName)
-                        && columns.stream().noneMatch(SampledColumn::matchesInType))
-                || hasIdentifiersAboveText(first, rest)) {
+                        && columns.stream().noneMatch(SampledColumn::matchesInForm))
+                || (hasIdentifiersAboveText(first, rest) && columns.stream().noneMatch(SampledColumn::matchesInForm))) {
             return true;
         }
         if (columns.stream().allMatch(SampledColumn::mayBeValue) && !mayBeNames(columns)) {
@@ -145,25 +166,30 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                 && (2 * knownCount > names.size() || names.stream().noneMatch(CsvValues::isTyped));
     }
 
-    /** Returns whether {@code first} has only lower-case identifiers, unlike most of the rows. */
+    /** Returns whether {@code first} has only lower-case identifiers, unlike nearly all rows. */
     private static boolean hasIdentifiersAboveText(Line first, List<Line> rest) {
         Predicate<Line> hasIdentifiers =
                 line -> line.listValues().stream().allMatch(IS_IDENTIFIER.and(value -> !CsvValues.isTyped(value)));
         List<Line> rows = rest.stream()
-                .filter(line -> line.countValues() > 0 && !line.listValues().equals(first.listValues()))
+                .filter(line ->
+                        line.countValues() > 0 && !Set.copyOf(line.listValues()).equals(Set.copyOf(first.listValues())))
                 .toList();
         return hasIdentifiers.test(first)
-                && (rows.isEmpty() || 2 * rows.stream().filter(hasIdentifiers).count() < rows.size());
+                && rows.stream().filter(hasIdentifiers).count() <= MAX_IDENTIFIER_ROW_FRACTION * rows.size();
     }
 
-    /** The numbers or dates of a header are one series, such as years or percentiles: they are adjacent, and of one kind. */
+    /** The numbers or dates of a header are one series, such as percentiles: they are adjacent and of one kind, or all are years. */
     private static boolean mayBeNames(List<SampledColumn> columns) {
         List<ValueKind> kinds = Lists.transform(columns, column -> CsvValues.classifyValue(column.name()));
-        return IntStream.range(0, kinds.size())
-                        .filter(index -> kinds.get(index) != ValueKind.TEXT
-                                && (index == 0 || kinds.get(index) != kinds.get(index - 1)))
-                        .count()
-                <= 1;
+        return columns.stream()
+                        .map(SampledColumn::name)
+                        .filter(CsvValues::isTyped)
+                        .allMatch(IS_YEAR)
+                || IntStream.range(0, kinds.size())
+                                .filter(index -> kinds.get(index) != ValueKind.TEXT
+                                        && (index == 0 || kinds.get(index) != kinds.get(index - 1)))
+                                .count()
+                        <= 1;
     }
 
     /** Loading a line of names or units would make text of every column of numbers. In a single column, titles look like a header. */

@@ -170,6 +170,13 @@ class CsvLoadTest {
                 Arguments.of("pumps,price\n\"1,2\",1.799\n", "the value '1.799' of column price may be"),
                 Arguments.of("Depot,17,23,42\nRome,5,61,7\n", "line 1: it may be a header or a row"),
                 Arguments.of("Suriname,Paramaribo\nPeru,Lima\n", "line 1: it may be a header or a row"),
+                Arguments.of(
+                        "ab53a2911ddf9b48\n52e4ce24a915fb7e\n111d68d06e2d317b\n",
+                        "line 1: it may be a header or a row"),
+                Arguments.of("admin\njo.smith\nmay.jones\nbob\nal.green\n", "line 1: it may be a header or a row"),
+                Arguments.of("Team,2023,Coach,2024\nAjax,71,Smit,68\n", "line 1: it may be a header or a row"),
+                Arguments.of("Closed,09:00\n08:00,17:00\n", "line 1: it may be a header or a row"),
+                Arguments.of("Tea,$4.50\nCake,$12.00\n", "line 1: it may be a header or a row"),
                 Arguments.of("apple\npear\nplum\n", "line 1: it may be a header or a row"),
                 Arguments.of("name,price\n,$\na,1\nb,2\n", "line 2: it may be a row or a second line of the header"),
                 Arguments.of("Name,2025,Coach,2026\nAl,won,Bo,lost\n", "line 1: it may be a header or a row"),
@@ -246,6 +253,10 @@ class CsvLoadTest {
             strings = {
                 "who,where\nAl,Rome\nBo,Oslo\n",
                 "größe_2\nKlein\nSehr groß\n",
+                "Item,Price\nTea,$4.50\nCake,$12.00\n",
+                "Region,Share\nNorth,45%\nSouth,55%\n",
+                "Store,Opens\nNorth,08:00\nSouth,09:30\n",
+                "email_md5\nab53a2911ddf9b48\n52e4ce24a915fb7e\n",
                 "Flavour,Sold\nMint,true\nPlum,false\n",
                 "Store,2026-01-01,2026-01-02\nRome,1,2\nOslo,3,4\n"
             })
