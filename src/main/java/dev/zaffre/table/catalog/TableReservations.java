@@ -109,6 +109,11 @@ public final class TableReservations {
         checkCancellation = check;
     }
 
+    /** Runs the check of {@link #setCancellationCheck}. */
+    public void checkCancellation() {
+        checkCancellation.run();
+    }
+
     /** Makes a wait for another change end with QUERY_TIMEOUT after a positive {@code timeout}. */
     public void setLockTimeout(Duration timeout) {
         lockTimeout = timeout;

@@ -39,10 +39,9 @@ record RewritePlacement(WorkerCalls workerCalls, RackPolicy racks) {
                     .filter(file -> racks.isConfinedToOneRack(file.workerIds()))
                     .toList();
             if (!racks.hasOtherRack(confined.getFirst().workerIds().getFirst())) {
-                throw createRefusal(
-                        ErrorCode.DATA_UNAVAILABLE,
-                        confined.getFirst(),
-                        "is connected. Start or drain the absent workers");
+                throw new AbsentRackException(
+                        describeRefusal(confined.getFirst(), "is connected. Start or drain the absent workers"),
+                        cancellationCheck -> awaitSecondRack(inputs, cancellationCheck));
             }
             List<Manifest.Entry> moved =
                     WorkerCalls.repeatWithoutFailingWorkers(workers, targets -> copyToSecondRack(confined, targets));
@@ -57,23 +56,19 @@ record RewritePlacement(WorkerCalls workerCalls, RackPolicy racks) {
         CopySets ring = ReplicaLocations.createRing(targets);
         List<Manifest.Entry> moved = files.stream()
                 .map(file -> file.withWorkerIds(racks.selectWorkersWithSpace(file.toAssignedFile(), ring)
-                        .orElseThrow(() -> createRefusal(
+                        .orElseThrow(() -> new ZaffreException(
                                 ErrorCode.DISK_FULL,
-                                file,
-                                "has space for the new file. Free space there or add a worker"))))
+                                describeRefusal(
+                                        file, "has space for the new file. Free space there or add a worker")))))
                 .toList();
         workerCalls.copyFiles(
                 Lists.transform(moved, Manifest.Entry::toAssignedFile), targets, racks.locations()::listSources);
         return moved;
     }
 
-    private ZaffreException createRefusal(ErrorCode code, Manifest.Entry file, String reason) {
-        return new ZaffreException(
-                code,
-                "The rewrite of %s would leave its rows only in rack %s, because no worker of another rack %s; no row was changed"
-                        .formatted(
-                                file.name(),
-                                racks.locations().getRack(file.workerIds().getFirst()),
-                                reason));
+    private String describeRefusal(Manifest.Entry file, String reason) {
+        return "The rewrite of %s would leave its rows only in rack %s, because no worker of another rack %s; no row was changed"
+                .formatted(
+                        file.name(), racks.locations().getRack(file.workerIds().getFirst()), reason);
     }
 }

@@ -373,12 +373,16 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
                             (latest, appends) -> replayOperations(latest, appends, CatalogDraft::applyOperation)
                                     .createUpdate());
             if (!isCommitted) {
-                committer.commitUpdate(
-                        open,
-                        allNames,
+                RevisionCommitter.UpdateSource source =
                         latest -> replayOperations(latest, staged, CatalogDraft::applyOperation)
                                 .applyOperation(last)
-                                .createUpdate());
+                                .createUpdate();
+                try {
+                    committer.commitUpdate(open, allNames, source);
+                } catch (AbsentRackException e) {
+                    e.awaitRestart(open.getReservations()::checkCancellation);
+                    committer.commitUpdate(open, allNames, source);
+                }
             }
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);

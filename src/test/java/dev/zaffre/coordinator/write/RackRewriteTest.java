@@ -21,11 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -167,6 +169,31 @@ final class RackRewriteTest {
     }
 
     @Test
+    void aCommitWaitsForARestartOfTheSecondRackWithoutDelayingInserts() throws IOException, SQLException {
+        startCluster();
+        startInSecondRack("worker-3");
+        cluster.fetchRows(CREATION);
+
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "BEGIN; " + UPDATE);
+            secondRack.remove("worker-3").close();
+            int copyCount = countCopiesInFirstRack();
+            FutureTask<Boolean> commit = new FutureTask<>(() -> {
+                SqlSessions.execute(session, "COMMIT");
+                return true;
+            });
+            Thread.ofVirtual().start(commit);
+            waitUntil("the commit has copied an output", () -> countCopiesInFirstRack() > copyCount);
+            cluster.fetchRows("INSERT INTO t VALUES (0, 1)");
+            startInSecondRack("worker-3");
+
+            assertThat(commit).succeedsWithin(Duration.ofMinutes(1));
+        }
+
+        assertThat(cluster.fetchRows("SELECT count(*), min(id) FROM t")).containsExactly("[5001,-7]");
+    }
+
+    @Test
     void aMergeWithFilesOfOneRackIsCopiedToTheSecondBeforeItsCommit() throws IOException {
         startCluster();
         startInSecondRack("worker-3");
@@ -210,6 +237,12 @@ final class RackRewriteTest {
 
         assertThat(cluster.fetchRows("SELECT count(*), sum(id)::bigint FROM t")).containsExactly("[20000,200010000]");
         assertThat(cluster.countFiles("t")).isLessThanOrEqualTo(4);
+    }
+
+    private int countCopiesInFirstRack() {
+        return WriteCluster.WORKER_IDS.stream()
+                .mapToInt(id -> listFileIds("t", id).size())
+                .sum();
     }
 
     private void startCluster() throws IOException {
