@@ -50,7 +50,7 @@ Queries compare only the version, so a change that skips the fingerprint invalid
 | One unit for each fact partition | Deletes stay cheap, but a view by product would store each product 730 times |
 | One unit, with deltas merged at a tenth | Chosen, because queries are the main job. A delete aggregates the whole table |
 
-Subtracting deleted rows would avoid that for `count` and exact sums, but not for `min` and `max`. It was not built.
+[Differences](view-differences.md) have since replaced most of those aggregations.
 
 ## Cost of the metadata
 
