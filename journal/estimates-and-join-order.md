@@ -64,7 +64,8 @@ Equalities that follow from others are not yet edges of the graph.
 | Shared from the second statement with the same tables, or once an image of its key exists (chosen) | The second run waits for the build. A build in the background remains to be tried |
 
 A large table that no larger one probes gets no shared image in a self-join, or if its keys repeat. That costs the repeated runs of
-TPC-H Q21 and TPC-DS Q95 their index. A commit of a large table prepares only the columns that were used twice.
+TPC-H Q21 and TPC-DS Q95 their index: at scale factor 1, Q21 takes 0.8 s of CPU instead of 0.06 s, and twice DuckDB's.
+A commit of a large table prepares only the columns that were used twice.
 
 ## Measurements
 

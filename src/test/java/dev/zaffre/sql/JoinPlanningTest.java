@@ -151,13 +151,22 @@ class JoinPlanningTest {
             strings = {
                 "SELECT count(*) FROM claims a JOIN claims b ON a.rider_id = b.rider_id AND a.day_id < b.day_id",
                 "SELECT b.day_id FROM claims a LEFT JOIN claims b USING (rider_id)",
-                "SELECT count(*) FROM riders a JOIN riders b ON a.city = b.rider_id",
+                "SELECT count(*) FROM riders a JOIN riders b ON a.rider_id = b.rider_id AND a.city <> b.city",
                 "SELECT count(*) FROM claims a WHERE EXISTS (SELECT 1 FROM claims b WHERE b.trip_id = a.trip_id AND b.day_id <> a.day_id)"
             })
     void repeatedSelfJoinBroadcastsNoLargeTable(String sql) {
         planner.plan(sql);
 
         assertThat(Plans.describeShape(planner.plan(sql))).anyMatch(fragment -> fragment.contains("PartitionedJoin"));
+    }
+
+    @Test
+    void repeatedSelfJoinReducesItsBuildSideToTheKeysOfFewProbeRows() {
+        String sql = "SELECT count(*) FROM claims a JOIN claims b ON a.trip_id = b.trip_id WHERE a.day_id = 44000"
+                + " AND EXISTS (SELECT 1 FROM claims c WHERE c.trip_id = a.trip_id AND c.day_id <> a.day_id AND c.rider_id <> a.rider_id)";
+        planner.plan(sql);
+
+        assertThat(explain(sql)).containsPattern("Scan claims\\[trip_id, day_id, rider_id]\\s+RuntimeFilter");
     }
 
     @Test

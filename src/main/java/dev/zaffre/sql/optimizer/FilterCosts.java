@@ -108,13 +108,20 @@ public record FilterCosts(PlanningContext context) {
                         && JoinPolicy.fitsImage((double) scan.table().rowCount(), maxImageSize));
     }
 
+    /** As {@link #isSharedOrLookup}, for the right side of {@code join}. A self-join has no shared image of a large table. */
+    boolean probesSharedOrLookup(Join join) {
+        return isSharedOrLookup(join.right())
+                && (JoinOrderer.isLookup(join.right())
+                        || context.joinPolicy().chooseImage(join).isShared());
+    }
+
     double estimateBuildCost(Join join) {
-        return isSharedOrLookup(join.right()) ? 0 : BUILD_COST * estimateRowCount(join.right());
+        return probesSharedOrLookup(join) ? 0 : BUILD_COST * estimateRowCount(join.right());
     }
 
     /** A scan absorbs the join with a shared image, and so is no slower than with a filter. */
     double estimateProbeCost(Join join) {
-        double rowCost = join.right() instanceof Scan scan && isSharedOrLookup(scan)
+        double rowCost = join.right() instanceof Scan scan && probesSharedOrLookup(join)
                 ? scan.findLookupKey() == null ? 0 : LOOKUP_COST
                 : estimateHashCost(estimateRowCount(join.right()));
         return rowCost * estimateRowCount(join.left());
@@ -183,7 +190,7 @@ public record FilterCosts(PlanningContext context) {
                                 .reduce(1, Double::sum);
             }
             case Join join ->
-                isSharedOrLookup(join.right())
+                probesSharedOrLookup(join)
                         ? Math.min(SHARED_PROBE_COST, estimateHashCost(Estimator.countLargestTable(join.right())))
                                 * estimateRowCount(join.left())
                         : estimateBuildCost(join) + estimateProbeCost(join);
@@ -192,8 +199,9 @@ public record FilterCosts(PlanningContext context) {
         };
         return ownCost
                 + Relations.listInputs(node).stream()
-                        .filter(input ->
-                                !(node instanceof Join join && input.equals(join.right()) && isSharedOrLookup(input)))
+                        .filter(input -> !(node instanceof Join join
+                                && input.equals(join.right())
+                                && probesSharedOrLookup(join)))
                         .mapToDouble(this::estimateEvaluationCost)
                         .sum();
     }

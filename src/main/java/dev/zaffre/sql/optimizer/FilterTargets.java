@@ -165,9 +165,8 @@ final class FilterTargets {
         boolean isInner = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
         Path joinPath = path.addNode(join, 0);
         // Without its matches, a left row that passes the filter changes the result of an outer, anti or mark join.
-        boolean filtersRight = !sides.rightKeys().isEmpty()
-                && !costs.isSharedOrLookup(join.right())
-                && (isInner || !joinPath.canFail());
+        boolean filtersRight =
+                !sides.rightKeys().isEmpty() && !costs.probesSharedOrLookup(join) && (isInner || !joinPath.canFail());
         if (sides.leftKeys().isEmpty() && !filtersRight) {
             return addTarget(join, keys, path);
         }

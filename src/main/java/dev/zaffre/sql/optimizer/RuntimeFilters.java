@@ -102,7 +102,7 @@ final class RuntimeFilters {
         Map<KeySource, Double> leftFilters = FilterCosts.collectFilters(join.left());
         Map<KeySource, Double> rightFilters = FilterCosts.collectFilters(join.right());
         Choice rightChoice = null;
-        if (KINDS_DROPPING_RIGHT_ROWS.contains(join.kind()) && !costs.isSharedOrLookup(join.right())) {
+        if (KINDS_DROPPING_RIGHT_ROWS.contains(join.kind()) && !costs.probesSharedOrLookup(join)) {
             // An earlier filter may pass any left row, which then needs its matches in an outer or anti join.
             boolean keepsFilters = KINDS_DROPPING_LEFT_ROWS.contains(join.kind());
             rightChoice = chooseFilter(
