@@ -139,7 +139,8 @@ class ViewPatchTest {
 
     @Test
     void aSumDistributesOverItsTermsOnlyWhileNoneIsNull() {
-        views.fetchRows("CREATE TABLE t AS SELECT store, amount::DECIMAL(9, 0) AS x, store::DECIMAL(9, 0) AS y FROM sales");
+        views.fetchRows(
+                "CREATE TABLE t AS SELECT store, amount::DECIMAL(9, 0) AS x, store::DECIMAL(9, 0) AS y FROM sales");
         views.fetchRows("CREATE MATERIALIZED VIEW v AS SELECT store, sum(x) AS x, sum(y) AS y FROM t GROUP BY 1");
         String query = "SELECT sum(x - 2 * y), count(x + y) FROM t";
         String plainQuery = query.replace("FROM t", "FROM (SELECT * FROM t LIMIT 100000000)");
