@@ -27,12 +27,13 @@ cheaper error. Further rules:
 - The columns of one scan have no more combinations than it has rows.
 - An unknown column has no estimate. It makes a group count the row count, and a join key takes the other side's domain.
 
-`benchmarks/peers/estimates.py` counts the fragments that read an exchange. TPC-DS at scale factor 1, before runtime filters:
+`benchmarks/peers/estimates.py` counts the fragments that read an exchange. TPC-DS at scale factor 1:
 
 | | estimates | over 10 times too low | over 100 times | over 10 times too high | mean error factor |
 | --- | --- | --- | --- | --- | --- |
 | Before | 345 | 64 | 14 | 23 | 4.0 |
 | After | 376 | 15 | 2 | 50 | 2.7 |
+| After, with runtime filters | 384 | 17 | 2 | 57 | 3.2 |
 
 What remains too low is correlated columns (Q47, Q57), and calendar filters through subqueries (Q58, Q83). Too high are `HAVING`
 conditions, columns that depend on the key of a calendar, and the rows that a runtime filter removes, which estimates ignore.
