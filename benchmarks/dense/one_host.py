@@ -82,7 +82,7 @@ def run_mix(options: argparse.Namespace, recorder: Recorder, url: str, mix: str,
     """Returns whether nothing failed, and every checked answer was right."""
     directory = options.work_directory / "output/recordings" / mix
     command = [LAUNCHER, "bench", mix, "--state-dir", options.work_directory / "state", "--seed", f"{options.seed}{len(mix)}",
-               f"--warm-up={warm_up}s", f"--analyst-ramp-up={warm_up * 2 // 3}s", f"--duration={duration}s", "--defer-checks",
+               f"--warm-up={warm_up}s", f"--analyst-ramp-up={warm_up}s", f"--duration={duration}s", "--defer-checks",
                "--json", directory / "bench.json", *shlex.split(options.bench_options)]
     if mix == "live":
         command += ["--keep-changes", *shlex.split(options.live_options)]
@@ -100,8 +100,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("design", choices=("plain", "layout"), help="plain tables have no views and no aggregate cache")
     parser.add_argument("--seed", type=int, default=1, help="of the queries and changes")
     parser.add_argument("--sections", nargs="*", choices=SECTIONS, default=SECTIONS, help="the parts of the summary after its headline")
-    parser.add_argument("--steady-seconds", type=int, nargs=2, default=(45, 20), metavar=("WARM_UP", "DURATION"), help="of steady")
-    parser.add_argument("--live-seconds", type=int, nargs=2, default=(21, 40), metavar=("WARM_UP", "DURATION"), help="of live")
+    parser.add_argument("--steady-seconds", type=int, nargs=2, default=(60, 30), metavar=("WARM_UP", "DURATION"), help="of steady")
+    parser.add_argument("--live-seconds", type=int, nargs=2, default=(60, 40), metavar=("WARM_UP", "DURATION"), help="of live")
     parser.add_argument("--check-seconds", type=int, default=10, help="the time limit of the oracle for each mix")
     parser.add_argument("--server-cpus", default="0-15", help="shared by the coordinator and the workers")
     parser.add_argument("--simulator-cpus", default="16-19", help="of the lookup simulator")

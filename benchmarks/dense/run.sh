@@ -8,10 +8,11 @@ Steps:
   start                  Generate day 1, which is the latest date, and start this machine's node. Repeat it for a replaced machine.
   create                 Add the tables with that day, and declare the layout and the views.
   record idle            Measure the echo and the round trips, for the limits.
-  record load DAY        Generate and append that day. Repeat it if it fails.
+  record load DAY        Generate and append that day, or a range such as 9-90. Repeat it if it fails.
   record NAME [OPTION...]  Run 'bench steady' on days 1 to DAYS, with these further options. NAME may begin with:
                            overload: four times the rates. dashboards: no other class.
                            restart: restart each rack of workers in turn. append: load day DAYS + 1 meanwhile.
+                           live: 'bench live' instead; AD_HOC_RATE replaces the rate of its ad hoc queries.
   sql ...                Run 'zaffre sql' on the client.
   stop                   Stop this machine's node.
 
@@ -19,6 +20,7 @@ Environment:
   HOSTS_FILE, HOST, DIRECTORY, SECRET_FILE  As for bin/retail-cluster, with one node on each machine.
   OUTPUT_DIRECTORY    Gets the summaries. A worker keeps only idle, load and its latest one there, and all in DIRECTORY/recordings.
   DAYS                The number of loaded days, for a mix.
+  WHOLE_DAYS          Makes the further days thin, for the test at full rates. It must be the same in every step.
   CLUSTER_OPTIONS     Further options of bin/retail-cluster, such as those for TLS.
   ROWS_PER_WORKER_DAY=8000000  REPLICAS=3  RACK_SIZE=30  FAN_IN=32  PORT=8470 (four ports)
   RATE_DIVISOR=16     Divides every rate of the mix. DASHBOARD_RATE replaces that of the dashboards.
@@ -52,14 +54,13 @@ run_cluster_step() {
     # shellcheck disable=SC2086 # CLUSTER_OPTIONS holds several words.
     "$home_directory/bin/retail-cluster" --hosts "$HOSTS_FILE" --host "$HOST" --directory "$DIRECTORY" --secret-file "$SECRET_FILE" \
         --port "$PORT" --sales-rows-per-worker $((730 * ROWS_PER_WORKER_DAY)) --replicas "$REPLICAS" \
-        --timeout 240 "${options[@]}" $CLUSTER_OPTIONS "$@"
+        --timeout 240 ${WHOLE_DAYS:+--whole-days "$WHOLE_DAYS"} "${options[@]}" $CLUSTER_OPTIONS "$@"
 }
 
-# Usage: run_step_for_day DAY STEP...
+# Usage: run_step_for_day DAY[-DAY] STEP...
 run_step_for_day() {
-    local date
-    date="$(date -u -d "2027-01-01 -$1 days" +%F)"
-    run_cluster_step --dates "$date..$date" "${@:2}" 2> >(grep -v '% written$' >&2)
+    run_cluster_step --dates "$(date -u -d "2027-01-01 -${1#*-} days" +%F)..$(date -u -d "2027-01-01 -${1%-*} days" +%F)" \
+        "${@:2}" 2> >(grep -v '% written$' >&2)
 }
 
 # The first load declares the properties of layout.sql, so that it writes its day only once.
@@ -90,12 +91,18 @@ restart_node() {
 
 # Usage: run_mix NAME RECORDING_DIRECTORY [OPTION...]
 run_mix() {
-    local factor=1 client_factor=1
+    local factor=1 client_factor=1 mix=(steady)
     [[ "$1" != overload* ]] || factor=4 client_factor=4
     [[ "$1" != dashboards* ]] || client_factor=0
+    if [[ "$1" == live* ]]; then
+        local writer_count=$(((40 + RATE_DIVISOR - 1) / RATE_DIVISOR)) worker_count
+        worker_count="$(awk '{ sub(/#.*/, "") } $2 == "worker" { count++ } END { print count }' "$HOSTS_FILE")"
+        mix=(live --ad-hoc-rate "${AD_HOC_RATE:-$(calculate "3 / $RATE_DIVISOR")}" --writers "$writer_count"
+            --ingestion-rate $((worker_count * ROWS_PER_WORKER_DAY / 86400 / RATE_DIVISOR + writer_count)))
+    fi
     local dataset=(--directory "$DIRECTORY/days-$DAYS" --last-days "$DAYS")
     run_cluster_step "${dataset[@]}" generate >/dev/null
-    ZAFFRE_JAVA_OPTIONS="${ZAFFRE_JAVA_OPTIONS:-} $(format_recorder_option "$2/node.jfr")" run_cluster_step "${dataset[@]}" bench steady \
+    ZAFFRE_JAVA_OPTIONS="${ZAFFRE_JAVA_OPTIONS:-} $(format_recorder_option "$2/node.jfr")" run_cluster_step "${dataset[@]}" bench "${mix[@]}" \
         --dashboard-rate "${DASHBOARD_RATE:-$(calculate "80 * $factor / $RATE_DIVISOR")}" \
         --client-scale "$(calculate "$client_factor / $RATE_DIVISOR")" \
         --a1-multiplier "$(calculate "$DAYS < 90 ? 90 / $DAYS : 1")" --a2-multiplier "$(calculate "$DAYS < 30 ? 30 / $DAYS : 1")" \
