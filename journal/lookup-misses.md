@@ -27,6 +27,19 @@ The worker, the store and the coordinator shared four cores of a loaded machine,
 
 In a later series, Redis served 0.33 and 0.35M keys a second to the worker, and 0.35 to 0.41M to the bare pipeline. With three fields, the script still cost the server 1.2 to 2.1 times what `HMGET` does.
 
+## The analysts' tail remains
+
+`steady` ran once for each row, for 45 s, on the last 92 days of `host` with 50,000 products. Three workers with caches of 5 MB, the coordinator, the simulator and the clients shared four cores, which
+were saturated. Answers were not checked. The second build also has other changes of its time. The run on 16 idle cores, and one with 200M customers, are still missing.
+
+| build | share of the rates | A2 completed | analysts' p99 to the first page | dashboards' p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| `3268ded8` | 0.15 | 0 of 17 | 45 s | 250, 595 |
+| `bff9f085` | 0.15 | 14 of 16, with 12 retries whose cause was not recorded | 35 s | 163, 632 |
+| `bff9f085` | 0.1 | 7 of 12, and 3 still running | 16 s | 270, 592 |
+
+A1 and A3 had a p99 of at most 1.3 s. An A2 still needs 2.6 s of the workers' CPU and 0.5 s of the store's.
+
 ## Options and wrong guesses
 
 | option | verdict |
@@ -41,4 +54,4 @@ In a later series, Redis served 0.33 and 0.35M keys a second to the worker, and 
 ## Simulation
 
 Outside the Redis client, `lookup` now takes its time, threads and jitter from `LookupThreads`. `LookupSimulationTest` runs two coordinators and 3 or 10 workers on one clock, with pauses, restarts, gaps and a slow store.
-It found no stale row in 198 seeds; two more made no copy in time, and ended there. Of its 24 seeds, all fail if an overtaken response is cached or a backlog is skipped, and 9 if a copy ignores recent changes.
+It found no stale row in 198 seeds. Two more ended early at an assertion that copies had begun, which now covers all seeds together. Of its 24 seeds, all fail if an overtaken response is cached or a backlog is skipped, and 9 if a copy ignores recent changes.

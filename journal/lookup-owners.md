@@ -40,5 +40,5 @@ WARM_UP=1 benchmarks/dense/run.sh record "cold-owners-$OWNER_COUNT"
 benchmarks/dense/run.sh record "warm-owners-$OWNER_COUNT"
 ```
 
-Read the simulators' `zaffre_lookup_keys_total` after each step. Repeat it with `--set worker.lookup_cache_limit=32MB`, which holds a tenth of the keys.
+Read the simulators' `zaffre_lookup_keys_total` after each step. Repeat it with `--set worker.lookup_cache_limit=32MB`, which holds a sixth of the keys.
 These commands have not been rehearsed.

@@ -118,5 +118,5 @@ Three workers shared four cores of a loaded machine, over 8.2M sales. These are 
 
 A first version sorted the rows for totals by customer and channel, at 3,650 ms. Groups that nothing combines again need no sort.
 
-**A2 did not regain its speed.** Its plan is unchanged, and one scan would need agreement on the keys that changed meanwhile. Of its steps' 870 ms, the first scan's lookups take 408, which one scan needs too.
+**A2 did not regain its speed.** Its plan is unchanged, and one scan would need agreement on the keys that changed meanwhile. Of its steps' 900 ms, the first scan's lookups take 408, which one scan needs too.
 The second scan, its probe and the first aggregation take about 300. Without the first scan, A2 takes 1.4 to 1.7 times the CPU. A Bloom filter in place of the image remains the next step.
