@@ -23,6 +23,16 @@ class RuntimeFilterPlanTest {
     }
 
     @Test
+    void planAfterAnOversizedImageFiltersTheShufflesOfItsSmallJoins() {
+        String sql =
+                "SELECT count(*) FROM sales a JOIN sales b USING (customer_id) WHERE b.sale_date = '2026-01-01' AND b.store_id = 1";
+        QueryPlanner planner = new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS).avoidBroadcasts();
+
+        assertThat(PlanPrinter.print(planner.plan(sql)))
+                .containsSubsequence("  RuntimeFilter", "Hash", "PartitionedJoin");
+    }
+
+    @Test
     void clusterOfAnEarlierVersionGetsNoRuntimeFilter() {
         RetailCatalog catalog = new RetailCatalog();
         catalog.clusterVersion = ClusterVersions.THIRD - 1;

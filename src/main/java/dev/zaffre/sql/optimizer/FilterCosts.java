@@ -30,6 +30,7 @@ public record FilterCosts(PlanningContext context) {
     private static final double SCAN_COST = 1.5;
     private static final double DECODE_COST = 1.5;
     private static final double SHARED_PROBE_COST = 15;
+    private static final double SHUFFLE_COST = 100;
     private static final double LOOKUP_COST = 100;
     private static final double BUILD_COST = 100;
     private static final double SORT_COST = 100;
@@ -123,7 +124,9 @@ public record FilterCosts(PlanningContext context) {
     double estimateProbeCost(Join join) {
         double rowCost = join.right() instanceof Scan scan && probesSharedOrLookup(join)
                 ? scan.findLookupKey() == null ? 0 : LOOKUP_COST
-                : estimateHashCost(estimateRowCount(join.right()));
+                : context.joinPolicy().avoidsBroadcasts()
+                        ? SHUFFLE_COST
+                        : estimateHashCost(estimateRowCount(join.right()));
         return rowCost * estimateRowCount(join.left());
     }
 
@@ -171,12 +174,9 @@ public record FilterCosts(PlanningContext context) {
 
     /** Returns the distinct {@code keys} of {@code rows}. */
     public double estimateKeyCount(Relation rows, List<Expression> keys) {
-        return Math.min(estimateRowCount(rows), estimateGroupCount(rows, keys));
-    }
-
-    /** As {@link #estimateKeyCount}, before the filters of later joins. */
-    double estimateGroupCount(Relation rows, List<Expression> keys) {
-        return context.estimator().estimateGroupCount(rows, context.columns().list(Relations.findIds(keys)));
+        return Math.min(
+                estimateRowCount(rows),
+                context.estimator().estimateGroupCount(rows, context.columns().list(Relations.findIds(keys))));
     }
 
     private double estimateEvaluationCost(Relation node) {
@@ -215,6 +215,6 @@ public record FilterCosts(PlanningContext context) {
 
     /** Returns the cost of a row in a hash table of {@code keyCount} keys. A large one misses the CPU cache, or is partitioned. */
     private static double estimateHashCost(double keyCount) {
-        return keyCount < 50_000 ? 4 : keyCount < 200_000 ? 10 : 100;
+        return keyCount < 50_000 ? 4 : keyCount < 200_000 ? 10 : SHUFFLE_COST;
     }
 }

@@ -229,13 +229,8 @@ final class RuntimeFilters {
         }
         Relation matches = new Join(JoinKind.SEMI, target.rows(), Relations.extend(source.rows(), copies), conditions);
         Estimator estimator = context.estimator();
-        double fraction = estimator.estimateRowCount(matches) / Math.max(1, estimator.estimateRowCount(target.rows()));
-        // Several keys are often correlated, and a join's estimate takes both sides to be samples of all combinations.
-        double minFraction = copies.size() == 1
-                ? 0
-                : costs.estimateGroupCount(source.rows(), source.keys())
-                        / costs.estimateGroupCount(target.rows(), target.keys());
-        return Math.min(1, Math.max(fraction, minFraction));
+        return Math.min(
+                1, estimator.estimateRowCount(matches) / Math.max(1, estimator.estimateRowCount(target.rows())));
     }
 
     private static boolean hasFilter(Target target, Candidate source) {
