@@ -139,5 +139,11 @@ SELECT count(DISTINCT j), count(*) FILTER (WHERE j IN ('1.000', '3')) FROM (VALU
 SELECT count(*) FROM (VALUES ('1'::jsonb), ('1.0'), ('2')) v(j) GROUP BY j
 SELECT count(*) OVER (PARTITION BY j) FROM (VALUES ('1'::jsonb), ('1.0'), ('2')) v(j)
 SELECT a::text, b::text FROM (VALUES ('1'::jsonb), ('2.0')) v(a) JOIN (VALUES ('1.0'::jsonb), ('2.00')) w(b) ON a = b
+SELECT cardinality(array_agg(DISTINCT j)), jsonb_array_length(jsonb_agg(DISTINCT j) FILTER (WHERE j <> '2')), array_agg(DISTINCT j) FILTER (WHERE j = '2') FROM (VALUES ('1'::jsonb), ('1.0'), ('2.0'), (NULL), (NULL)) v(j)
+SELECT cardinality(array_agg(DISTINCT i)), json_array_length(json_agg(DISTINCT i)) FROM (VALUES (INTERVAL '1 day'), ('24 hours'), ('2 days'), (NULL)) v(i)
+WITH RECURSIVE r(j, n, a) AS (SELECT '1.50'::jsonb, 1, NULL::jsonb[] UNION SELECT '1.5'::jsonb, least(n + 1, 2) - 1, a FROM r) SELECT * FROM r
+WITH RECURSIVE r(n, j) AS (SELECT 1, '[2.50]'::jsonb UNION SELECT n + 1, j FROM r) SELECT * FROM r LIMIT 3
+WITH RECURSIVE r(i) AS (SELECT INTERVAL '1 day' UNION SELECT x FROM r, (VALUES (INTERVAL '24 hours'), ('1 mon')) v(x)) SELECT i::text FROM r
+SELECT a = b FROM (VALUES (ARRAY['{"a.0": [1.50, "x\"2.0\\", 3.00]}'::jsonb, '4.0', NULL], ARRAY['{"a.0": [1.5, "x\"2.0\\", 3]}'::jsonb, '4', NULL]), (ARRAY['"1.0"'::jsonb], ARRAY['"1"'::jsonb]), (ARRAY['["\"", "1.0"]'::jsonb], ARRAY['["\"", "1"]'::jsonb]), (ARRAY['10.010'::jsonb], ARRAY['10.01'::jsonb])) v(a, b)
 SELECT count(*) FROM (SELECT '1'::jsonb UNION SELECT '1.0'::jsonb EXCEPT SELECT '2'::jsonb) v
 SELECT j IN (SELECT '1.0'::jsonb), j = ANY (a), a @> ARRAY[j], a = ARRAY[j, NULL], array_position(a, j) FROM (VALUES ('1'::jsonb, ARRAY['1.00'::jsonb, NULL])) v(j, a)

@@ -280,4 +280,5 @@ SELECT to_char(d, '990'), to_char(d, '990.99'), to_char(d::numeric, '990.99') FR
 
 -- A regular expression finds the longest match, in short and in long texts
 SELECT regexp_replace(s, 'a|ab|abc', '#', 'g'), regexp_replace(s, 'A?(AB)?', '<\&>', 'gi'), substring(s FROM '(a|ab).*'), substring(s FROM 'b|bc|c.'), substring(s FROM '(?:ab|a)(?:c|bcd)?'), regexp_replace(s, '(x|xa)(b|abcd)?', '[\1,\2]') FROM (VALUES ('abc'), ('xabcd ab a'), (repeat('z', 300) || 'xabcd ab a'), ('')) v(s)
+SELECT regexp_replace('Mr Li', '(Mr)|\w+', '\1', 'g'), substring('2024-01 x' FROM '(\d{4}-\d\d|\d+).*'), regexp_replace('a.b, c', '(\.)|\W+', '\1', 'g')
 SELECT regexp_replace('Mrs Li', '^(Mr|Mrs) ?(.*)', '\2, \1'), substring('a1b1' FROM '(.*?)(?:1|1b)')

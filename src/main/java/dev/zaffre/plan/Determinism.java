@@ -120,9 +120,9 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
             case PlanNode.Limit _ -> new Determinism(hasSameRows && isSorted(), order, volatileColumns);
             case PlanNode.Aggregate aggregate ->
                 reorderRows(aggregate.calls().stream().allMatch(Determinism::ignoresRowOrder));
+            case PlanNode.RecursionStart start -> reorderRows(start.payloadColumnCount() == 0);
             case PlanNode.Expand _,
                     PlanNode.Unnest _,
-                    PlanNode.RecursionStart _,
                     PlanNode.RecursionEnd _,
                     PlanNode.ImageRows _,
                     PlanNode.BuildRuntimeFilter _,

@@ -47,7 +47,8 @@ public final class PlanChains {
                     PlanNode.RemoteSource _ -> input;
             case PlanNode.Project project -> new PlanNode.Project(input, project.filter(), project.projections());
             case PlanNode.Unnest unnest -> new PlanNode.Unnest(input, unnest.sourceIndex(), unnest.outputs());
-            case PlanNode.RecursionStart start -> new PlanNode.RecursionStart(input, start.distinct());
+            case PlanNode.RecursionStart start ->
+                new PlanNode.RecursionStart(input, start.distinct(), start.payloadColumnCount());
             case PlanNode.RecursionEnd _ -> new PlanNode.RecursionEnd(input);
             case PlanNode.RandomColumn _ -> new PlanNode.RandomColumn(input);
             case PlanNode.Expand expand -> new PlanNode.Expand(input, expand.projectionLists());

@@ -126,8 +126,12 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Emits its input and that of the next {@link RecursionEnd}. The steps between them hold no rows back, and keep the types. */
-    record RecursionStart(PlanNode input, boolean distinct) implements PlanNode {
+    /**
+     * Emits its input and that of the next {@link RecursionEnd}. The steps between them hold no rows back, and keep the types.
+     *
+     * @param payloadColumnCount the number of last columns that {@code distinct} does not compare. Since cluster version 12
+     */
+    record RecursionStart(PlanNode input, boolean distinct, int payloadColumnCount) implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {
             return input.getOutputTypes();

@@ -190,7 +190,9 @@ public enum ScalarFunction {
      */
     APPLY,
     /** (BIGINT row index, integer literal): the value of an argument or a step of APPLY. It exists only in the evaluator. */
-    STEP_VALUE;
+    STEP_VALUE,
+    /** (JSONB or array of it), from cluster version 12: the value without trailing zeros in fractions, which all equal values share. */
+    JSON_KEY(Fallibility.INFALLIBLE);
 
     private enum Fallibility {
         FALLIBLE,

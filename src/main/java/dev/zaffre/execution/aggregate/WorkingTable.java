@@ -13,6 +13,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,7 +73,9 @@ public final class WorkingTable {
     /** The end owns the memory, because it is closed after the start. */
     private Operator createEnd(OperatorContext context) {
         List<Type> types = node.getOutputTypes();
-        rows = node.distinct() ? new DistinctRows(types, context) : new QueuedRows(types, context.getMemory());
+        rows = node.distinct()
+                ? new DistinctRows(types, types.size() - node.payloadColumnCount(), context)
+                : new QueuedRows(types, context.getMemory());
         startReader = rows.createReader();
         return new RecursionOperator(rows.createReader());
     }
@@ -168,17 +171,20 @@ public final class WorkingTable {
         }
     }
 
-    /** Keeps one copy of each row. */
+    /** Keeps the first of the rows that are equal in their first {@code keyCount} columns. */
     private static final class DistinctRows implements Rows {
         private final List<Type> types;
         private final OperatorContext context;
         private final GroupTable groups;
 
-        DistinctRows(List<Type> types, OperatorContext context) {
+        DistinctRows(List<Type> types, int keyCount, OperatorContext context) {
             this.types = types;
             this.context = context;
-            Aggregation aggregation = new Aggregation(
-                    types, IntStream.range(0, types.size()).boxed().toList(), List.of(), types);
+            List<AggregateCall> payload = IntStream.range(keyCount, types.size())
+                    .mapToObj(index -> new AggregateCall(AggregateCall.Function.ANY_VALUE, index, types.get(index)))
+                    .toList();
+            Aggregation aggregation =
+                    new Aggregation(types, IntStream.range(0, keyCount).boxed().toList(), payload, types);
             groups = new GroupTable(new GroupFormat(aggregation, context.getMemory()), /* seed= */ 1, context);
         }
 

@@ -12,6 +12,7 @@ import dev.zaffre.sql.ast.SortItem;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.function.ArrayFunctions;
 import dev.zaffre.sql.function.FunctionBinder;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.List;
@@ -45,15 +46,19 @@ record CollectingAggregates(
         }
         boolean isArray = name.equals("array_agg");
         Type type = isArray ? value.type().toArrayType() : Type.JSON;
-        Expression member = isArray
-                ? ArrayFunctions.formatElement(value)
-                : removeBrackets(
-                        functions.bindFunction(isObject ? "json_build_object" : "json_build_array", arguments));
-        Expression members = aggregates.bind(
+        Function<List<Expression>, Expression> formatMember = values -> isArray
+                ? ArrayFunctions.formatElement(values.getFirst())
+                : removeBrackets(functions.bindFunction(isObject ? "json_build_object" : "json_build_array", values));
+        List<Expression> values = isArray ? List.of(value) : arguments;
+        Expression member = formatMember.apply(values);
+        Expression members = aggregates.bindConcatenation(
                 "string_agg",
                 directions,
                 concatenate(List.of(member, toLiteral(isArray ? "," : ", ")), keys),
-                call.isDistinct(),
+                call.isDistinct()
+                        ? formatMember.apply(
+                                values.stream().map(ComparisonKeys::toKey).toList())
+                        : null,
                 addArgument);
         Expression result = Scalars.call(
                 ScalarFunction.CONCAT,

@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregates of one aggregation that read each group in an order. Windows over the groups mark the rows that decide the
@@ -125,16 +126,12 @@ final class OrderedAggregates {
             List<Expression> operands,
             boolean isDistinct,
             Function<Expression, ColumnReference> filter) {
-
-        Function<Expression, ColumnReference> addInput = value -> {
-            ColumnReference column = filter.apply(value);
-            inputs.add(column);
-            return column;
-        };
-        ignoresDuplicates &= isDistinct;
         if (CONCATENATIONS.contains(name)) {
-            return bindConcatenation(name, directions, operands, isDistinct, addInput);
+            return bindConcatenation(
+                    name, directions, operands, isDistinct && !operands.isEmpty() ? operands.getFirst() : null, filter);
         }
+        Function<Expression, ColumnReference> addInput = value -> addInput(filter.apply(value));
+        ignoresDuplicates = false;
         if (isDistinct) {
             throw createUnsupportedError(name + "(DISTINCT) is not supported");
         }
@@ -187,6 +184,11 @@ final class OrderedAggregates {
         }
         Relation windowRows = ignoresDuplicates ? new Aggregate(rows, valueKeys, Map.of()) : rows;
         return accumulators.aggregate(addWindows(new Extend(windowRows, Map.of(frequency, toLiteral(1)))), groupKeys);
+    }
+
+    private ColumnReference addInput(ColumnReference column) {
+        inputs.add(column);
+        return column;
     }
 
     private ColumnReference addKey(ColumnReference column) {
@@ -258,12 +260,16 @@ final class OrderedAggregates {
                 createPredicate(ScalarFunction.EQUAL, rowNumber, toLiteral(1)));
     }
 
-    private Expression bindConcatenation(
+    /** As {@link #bind}. Of the rows with an equal {@code distinctKey}, only one is concatenated. */
+    Expression bindConcatenation(
             String name,
             List<SortItem> directions,
             List<Expression> operands,
-            boolean isDistinct,
-            Function<Expression, ColumnReference> addInput) {
+            @Nullable Expression distinctKey,
+            Function<Expression, ColumnReference> filter) {
+        Function<Expression, ColumnReference> addInput = operand -> addInput(filter.apply(operand));
+        boolean isDistinct = distinctKey != null;
+        ignoresDuplicates &= isDistinct;
         List<Expression> arguments = operands.subList(0, operands.size() - directions.size());
         Arguments.requireCount(name, arguments, 2, 2);
         String separator = Arguments.requireText(arguments.getLast(), "The separator of " + name);
@@ -282,11 +288,14 @@ final class OrderedAggregates {
                 Type.VARCHAR,
                 toLiteral(separator),
                 functions.bindCast(value, new TypeName("text")));
-        if (isDistinct) {
+        if (distinctKey != null) {
+            ColumnReference key = distinctKey.equals(arguments.getFirst()) ? value : addInput.apply(distinctKey);
+            List<OrderKey> valueOrder =
+                    key.equals(value) ? order : concatenate(order, OrderKey.listAscending(List.of(value)));
             part = createCase(
                     createPredicate(
                             ScalarFunction.EQUAL,
-                            valueWindows.addRowNumber(partitionByValue(value, order)),
+                            valueWindows.addRowNumber(partitionByValue(key, valueOrder)),
                             toLiteral(1)),
                     part);
         }

@@ -3,16 +3,21 @@ package dev.zaffre.sql.binder;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.QueryBody;
 import dev.zaffre.sql.ast.QueryBody.SetOperation;
 import dev.zaffre.sql.ast.QueryBody.SetOperator;
 import dev.zaffre.sql.binder.Names.Matching;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Decomposition;
+import dev.zaffre.sql.logical.PlanningVersion;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
@@ -23,7 +28,11 @@ import dev.zaffre.sql.logical.Relation.RecursiveReference;
 import dev.zaffre.sql.logical.Relation.Unnest;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +40,15 @@ import org.jspecify.annotations.Nullable;
 record RecursionBinder(BindContext context, WithDefinition definition) {
     /** The recursive term is bound again while it widens the types of the columns. */
     private static final int MAX_BINDING_COUNT = 4;
+
+    /**
+     * The rows of a recursion.
+     *
+     * @param columns a comparison key for each of {@code fields}, and then those fields that are not their own keys
+     * @param keyValues the definitions of the keys that are no fields
+     */
+    private record RowLayout(
+            List<ColumnReference> fields, List<ColumnReference> columns, Map<ColumnReference, Expression> keyValues) {}
 
     static QueryResult takeSelfReference(WithDefinition definition) {
         QueryResult reference = definition.selfReference;
@@ -71,8 +89,9 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
         for (int bindingCount = 0; bindingCount < MAX_BINDING_COUNT; bindingCount++) {
             List<ColumnReference> columns =
                     types.stream().map(context.columns::create).toList();
-            definition.selfReference =
-                    new QueryResult(new BoundRelation(new RecursiveReference(columns), columns), anchor.names());
+            RowLayout layout = createLayout(columns, !union.isAll());
+            definition.selfReference = new QueryResult(
+                    new BoundRelation(new RecursiveReference(layout.columns()), columns), anchor.names());
             QueryResult step = bindOperand(union.operands().getLast());
             if (definition.selfReference != null) {
                 definition.selfReference = null;
@@ -84,7 +103,7 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
                 return new QueryResult(
                         new BoundRelation(
                                 locateErrors(
-                                        union.position(), () -> createRecursion(anchor, step, columns, !union.isAll())),
+                                        union.position(), () -> createRecursion(anchor, step, layout, !union.isAll())),
                                 columns),
                         anchor.names());
             }
@@ -116,13 +135,25 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
                 .toList();
     }
 
-    private Recursion createRecursion(
-            QueryResult anchor, QueryResult step, List<ColumnReference> columns, boolean isDistinct) {
-        if (isDistinct && columns.stream().anyMatch(column -> column.type().kind() == Type.Kind.INTERVAL)) {
-            throw createUnsupportedError("A recursive UNION of INTERVAL columns is not supported; use UNION ALL");
+    private RowLayout createLayout(List<ColumnReference> fields, boolean isDistinct) {
+        Map<ColumnReference, Expression> keyValues = new LinkedHashMap<>();
+        List<ColumnReference> keys = fields.stream()
+                .map(field -> isDistinct ? context.columns.assign(ComparisonKeys.toKey(field), keyValues) : field)
+                .toList();
+        List<ColumnReference> payload =
+                fields.stream().filter(field -> !keys.contains(field)).toList();
+        return new RowLayout(fields, Relations.concatenate(keys, payload), keyValues);
+    }
+
+    private Recursion createRecursion(QueryResult anchor, QueryResult step, RowLayout layout, boolean isDistinct) {
+        List<ColumnReference> columns = layout.columns();
+        int payloadColumnCount = columns.size() - layout.fields().size();
+        if (payloadColumnCount > 0 && !PlanningVersion.supportsVersion(ClusterVersions.THIRD)) {
+            throw createUnsupportedError(
+                    "A recursive UNION of INTERVAL columns needs 'cluster finalize'; until then, use UNION ALL");
         }
-        BoundRelation anchorRows = convertRows(anchor, columns);
-        BoundRelation stepRows = convertRows(step, columns);
+        BoundRelation anchorRows = convertRows(anchor, layout);
+        BoundRelation stepRows = convertRows(step, layout);
         Relation orderedStep = context.optimizer.orderJoins(stepRows.relation());
         // A condition that is always false leaves only an empty relation.
         Relation chain = Decomposition.of(orderedStep).base() instanceof Values values
@@ -135,10 +166,11 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
                 createProbeChain(chain),
                 stepRows.fields(),
                 columns,
-                isDistinct);
+                isDistinct,
+                payloadColumnCount);
     }
 
-    private BoundRelation convertRows(QueryResult result, List<ColumnReference> columns) {
+    private BoundRelation convertRows(QueryResult result, RowLayout layout) {
         Relation rows = result.rows().removeOrder().relation();
         if (!Decorrelator.findFreeIds(rows).isEmpty()) {
             throw createUnsupportedError("A recursive query cannot read the columns of an enclosing query");
@@ -147,16 +179,23 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
             throw createUnsupportedError("A recursive query cannot read a lookup table; join that to its result");
         }
         Projection projection = new Projection(context.columns, rows);
-        List<ColumnReference> fields = Streams.zip(
-                        result.listValues().stream(),
-                        columns.stream(),
-                        (value, column) -> projection.assign(context.functions.coerce(value, column.type())))
+        Map<ColumnReference, ColumnReference> sources = new HashMap<>();
+        Streams.forEachPair(
+                result.listValues().stream(),
+                layout.fields().stream(),
+                (value, field) -> sources.put(field, projection.assign(context.functions.coerce(value, field.type()))));
+        List<ColumnReference> convertedFields = layout.fields().stream()
+                .map(field -> requireNonNull(sources.get(field)))
                 .toList();
         // The recursion may be evaluated several times, and the rewrites that make such copies agree do not enter it.
-        return new BoundRelation(
-                new ReproducibleSums(context.columns)
-                        .replaceSums(context.repeatability.makeRepeatable(projection.extend(rows), fields)),
-                fields);
+        Relation repeatableRows = new ReproducibleSums(context.columns)
+                .replaceSums(context.repeatability.makeRepeatable(projection.extend(rows), convertedFields));
+        Map<ColumnReference, Expression> keyValues = new LinkedHashMap<>();
+        List<ColumnReference> columns = layout.columns().stream()
+                .map(column -> context.columns.assign(
+                        Scalars.substitute(layout.keyValues().getOrDefault(column, column), sources), keyValues))
+                .toList();
+        return new BoundRelation(Relations.extend(repeatableRows, keyValues), columns);
     }
 
     /** Returns {@code node} as steps that each take the rows of the reference one at a time. */

@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Scalars.isCall;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
-import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -27,8 +26,7 @@ public final class ComparisonKeys {
         Type type = value.type();
         if ((type.isArray() ? type.getElementType() : type).equals(Type.JSONB)
                 && PlanningVersion.supportsVersion(ClusterVersions.THIRD)) {
-            TextFunction function = type.isArray() ? TextFunction.JSON_ARRAY_KEY : TextFunction.JSON_KEY;
-            return call(ScalarFunction.TEXT_FUNCTION, type, value, Scalars.toLiteral(function.name()));
+            return call(ScalarFunction.JSON_KEY, type, value);
         }
         if (!value.type().equals(Type.INTERVAL)) {
             return value;

@@ -99,6 +99,8 @@ public sealed interface Relation {
     /**
      * The {@code anchorColumns} of {@code anchor}, and the {@code stepColumns} that {@code step} computes from each of these rows, repeatedly.
      * Both relations are optimized, and the probe chain of {@code step} starts with a {@link RecursiveReference}. It has no input.
+     *
+     * @param payloadColumnCount the number of last {@code columns} that {@code isDistinct} does not compare
      */
     record Recursion(
             Relation anchor,
@@ -106,7 +108,8 @@ public sealed interface Relation {
             Relation step,
             List<ColumnReference> stepColumns,
             List<ColumnReference> columns,
-            boolean isDistinct)
+            boolean isDistinct,
+            int payloadColumnCount)
             implements Relation {}
 
     /** The rows of the enclosing {@link Recursion}, which has the same {@code columns}. */

@@ -77,7 +77,8 @@ final class RuntimeFilters {
                         rewrite(recursion.step()),
                         recursion.stepColumns(),
                         recursion.columns(),
-                        recursion.isDistinct());
+                        recursion.isDistinct(),
+                        recursion.payloadColumnCount());
             default -> Relations.mapInputs(node, this::rewrite);
         };
     }

@@ -209,7 +209,10 @@ public final class Fragmenter {
                 ? builder.gather(anchor, null, estimator.estimateRowCount(recursion.anchor()))
                 : anchor;
         builder.putRecursionStart(placed.moveToWorkers()
-                .append(node -> new PlanNode.RecursionStart(node, recursion.isDistinct()), recursion.columns())
+                .append(
+                        node -> new PlanNode.RecursionStart(
+                                node, recursion.isDistinct(), recursion.payloadColumnCount()),
+                        recursion.columns())
                 .withPartitionKeys(List.of()));
         return plan(
                         recursion.step(),

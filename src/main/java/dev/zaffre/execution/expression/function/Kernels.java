@@ -42,6 +42,7 @@ public final class Kernels {
             case MAP_VALUE -> new HeapCopyingKernel(new MapValueKernel(getLiteralText(call, 1)));
             case MAP_ELEMENTS -> environment.createElementMapKernel(call);
             case TIME_SERIES -> new TimeSeriesKernel(TimeZones.parseName(getLiteralText(call, 3)));
+            case JSON_KEY -> new JsonKeyKernel(call.type().isArray());
             case TEXT_FUNCTION -> TextFunctionKernel.create(call);
             case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
             case MD5 -> new Md5Kernel();

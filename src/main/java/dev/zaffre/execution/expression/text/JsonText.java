@@ -73,33 +73,6 @@ public final class JsonText {
         return parseText(json, parser -> normalizeValue(parser, new ExpansionLimit(json)));
     }
 
-    /** Returns the normalized {@code json} without the trailing zeros of its numbers' fractions. */
-    static String stripTrailingZeros(String json) {
-        if (json.indexOf('.') < 0) {
-            return json;
-        }
-        StringBuilder result = new StringBuilder(json.length());
-        int copiedEnd = 0;
-        boolean isInString = false;
-        for (int index = 0; index < json.length(); index++) {
-            char character = json.charAt(index);
-            if (character == '\\') {
-                index++;
-            } else if (character == '"') {
-                isInString = !isInString;
-            } else if (character == '.' && !isInString) {
-                int significantEnd = index;
-                while (index + 1 < json.length() && Character.isDigit(json.charAt(index + 1))) {
-                    index++;
-                    significantEnd = json.charAt(index) == '0' ? significantEnd : index + 1;
-                }
-                result.append(json, copiedEnd, significantEnd);
-                copiedEnd = index + 1;
-            }
-        }
-        return result.append(json, copiedEnd, json.length()).toString();
-    }
-
     static String quoteString(String text) {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
     }

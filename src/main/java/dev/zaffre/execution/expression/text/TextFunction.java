@@ -70,11 +70,7 @@ public enum TextFunction {
     PARSE_IDENTIFIER,
     HASH_TEXT,
     /** (number, format [, the name of its type if that is REAL or DOUBLE]). */
-    FORMAT_NUMBER,
-    /** (jsonb): the text that all equal values have. It needs cluster version 12, like the next. */
-    JSON_KEY,
-    /** (array of jsonb): the array of the keys of its elements. */
-    JSON_ARRAY_KEY;
+    FORMAT_NUMBER;
 
     private static final Pattern WHOLE_HOUR_OFFSET = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,6})?)[+-]\\d\\d$");
 
@@ -138,10 +134,6 @@ public enum TextFunction {
             case JSON_CONTAINS -> JsonText.containsValue(first, last);
             case JSON_HAS_ANY_KEY -> !Collections.disjoint(JsonText.collectKeys(first), collectValues(last));
             case JSON_HAS_ALL_KEYS -> JsonText.collectKeys(first).containsAll(collectValues(last));
-            case JSON_KEY -> JsonText.stripTrailingZeros(first);
-            case JSON_ARRAY_KEY ->
-                formatArray(Lists.<@Nullable String, @Nullable String>transform(
-                        listElements(first), json -> json == null ? null : JsonText.stripTrailingZeros(json)));
             case QUOTE_IDENTIFIER -> SqlIdentifiers.quoteName(first);
             case QUOTE_LITERAL ->
                 (first.contains("\\") ? "E'" : "'")
