@@ -10,7 +10,7 @@ every reader excluded, although the same statement worked while it was small eno
 | Move the select list above the snapshot | Stops at the first union or aggregation. The reported division was in 16 branches of a union |
 | **Store a failing value as its error** | Chosen, in `DeferredErrors` |
 
-Expressions that can fail move up through filters, sorts, windows and joins. At a union, an aggregation, the optional side of an outer join and the snapshot,
+Expressions that can fail move up through filters, sorts, windows and joins. At a union, an aggregation (also with `DISTINCT` or grouping sets), the optional side of an outer join and the snapshot,
 they become a value and a column of `CATCH_ERROR`, which the reader rethrows. Columns that decide the rows, such as keys and conditions, still fail at once.
 Only statements above a size limit pay for the second evaluation. The argument of an aggregate that can only overflow stays as it is, so that a materialized view
 can answer it.

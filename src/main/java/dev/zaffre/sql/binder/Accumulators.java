@@ -105,6 +105,7 @@ final class Accumulators {
             if (accumulator.isDistinct()) {
                 innerKeys.add(requireNonNull(aggregation.argument()));
                 outer.put(result, aggregation);
+                columns.markDistinctResult(result);
             } else {
                 outer.put(result, addPartial(aggregation, result.type(), inner));
             }

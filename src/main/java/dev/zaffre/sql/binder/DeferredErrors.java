@@ -82,7 +82,8 @@ record DeferredErrors(ColumnRegistry columns, boolean isStored) {
             }
             case Join join -> deferJoin(join, addReadIds(strictIds, join));
             case Union union -> deferUnion(union, strictIds);
-            case Aggregate aggregate when isStored -> deferAggregate(aggregate, strictIds);
+            case Aggregate aggregate when isStored -> deferAggregate(aggregate, strictIds, List.of());
+            case Relation.Expand expand when isStored -> deferExpand(expand, strictIds);
             default -> new Deferred(node);
         };
     }
@@ -172,23 +173,79 @@ record DeferredErrors(ColumnRegistry columns, boolean isStored) {
                         .containsKey(sourceLists.get(inputIndex).get(index)));
     }
 
-    /** A group has the error of any of its rows. An argument that can only overflow stays, so that a materialized view can answer it. */
-    private Deferred deferAggregate(Aggregate aggregate, BitSet strictIds) {
-        BitSet strictInputIds = findIds(aggregate.keys());
-        List<ColumnReference> arguments = new ArrayList<>();
+    /** Each copy of a row has the errors of the values that it copies. */
+    private Deferred deferExpand(Relation.Expand expand, BitSet strictIds) {
+        BitSet strictInputIds = new BitSet();
+        for (List<Expression> projections : expand.projectionLists()) {
+            for (int index = 0; index < projections.size(); index++) {
+                if (strictIds.get(expand.columns().get(index).index())
+                        || !(projections.get(index) instanceof ColumnReference)) {
+                    strictInputIds.or(findIds(List.of(projections.get(index))));
+                }
+            }
+        }
+        BitSet readIds = findIds(Relations.listExpressions(expand));
+        Captured input = capture(defer(expand.input(), strictInputIds), column -> readIds.get(column.index()));
+        List<ColumnReference> outputs = new ArrayList<>(expand.columns());
+        List<List<Expression>> projectionLists = new ArrayList<>();
+        expand.projectionLists().forEach(projections -> projectionLists.add(new ArrayList<>(projections)));
+        Map<ColumnReference, Expression> values = new LinkedHashMap<>();
+        for (int index = 0; index < expand.columns().size(); index++) {
+            int columnIndex = index;
+            if (projectionLists.stream().noneMatch(list -> input.outcomes.containsKey(list.get(columnIndex)))) {
+                continue;
+            }
+            Outcome result = createOutcome(outputs.get(index));
+            values.put(outputs.set(index, result.value), result.createCheckedValue());
+            outputs.add(result.error);
+            for (List<Expression> projections : projectionLists) {
+                Outcome source = input.outcomes.get(projections.get(index));
+                projections.set(index, source == null ? projections.get(index) : source.value);
+                projections.add(source == null ? new Literal(Type.VARCHAR, null) : source.error);
+            }
+        }
+        return new Deferred(new Relation.Expand(input.rows, outputs, projectionLists), values);
+    }
+
+    /**
+     * A group has the error of any of its rows. An argument that can only overflow stays, so that a materialized view can answer it.
+     *
+     * @param distinctKeys the keys that only remove the duplicates of a DISTINCT aggregate above, and so decide none of its rows
+     */
+    private Deferred deferAggregate(Aggregate aggregate, BitSet strictIds, List<ColumnReference> distinctKeys) {
+        BitSet strictInputIds = findIds(aggregate.keys().stream()
+                .filter(key -> strictIds.get(key.index()) || !distinctKeys.contains(key))
+                .toList());
+        List<ColumnReference> arguments = new ArrayList<>(distinctKeys);
+        List<ColumnReference> distinctArguments = new ArrayList<>();
         aggregate.aggregations().forEach((result, aggregation) -> {
             ColumnReference argument = aggregation.argument();
             if (argument != null) {
                 arguments.add(argument);
+                if (columns.isDistinctResult(result)) {
+                    distinctArguments.add(argument);
+                }
                 Expression definition = columns.findDefinition(argument);
                 if (strictIds.get(result.index()) || (definition != null && canOnlyOverflow(definition))) {
                     strictInputIds.set(argument.index());
                 }
             }
         });
-        Captured input = captureErrors(aggregate.input(), arguments, strictInputIds);
+        Captured input = capture(
+                aggregate.input() instanceof Aggregate inner
+                        ? deferAggregate(inner, strictInputIds, distinctArguments)
+                        : defer(aggregate.input(), strictInputIds),
+                arguments::contains);
         Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
         Map<ColumnReference, Expression> values = new LinkedHashMap<>();
+        List<ColumnReference> keys = new ArrayList<>();
+        for (ColumnReference key : aggregate.keys()) {
+            Outcome outcome = input.outcomes.get(key);
+            keys.addAll(outcome == null ? List.of(key) : List.of(outcome.value, outcome.error));
+            if (outcome != null) {
+                values.put(key, outcome.createCheckedValue());
+            }
+        }
         aggregate.aggregations().forEach((result, aggregation) -> {
             Outcome argument = input.outcomes.get(aggregation.argument());
             if (argument == null) {
@@ -200,7 +257,7 @@ record DeferredErrors(ColumnRegistry columns, boolean isStored) {
             aggregations.put(outcome.error, new Aggregation(AggregateCall.Function.MAX, argument.error));
             values.put(result, outcome.createCheckedValue());
         });
-        return new Deferred(new Aggregate(input.rows, aggregate.keys(), aggregations), values);
+        return new Deferred(new Aggregate(input.rows, keys, aggregations), values);
     }
 
     private static boolean canOnlyOverflow(Expression value) {

@@ -31,6 +31,7 @@ public final class ColumnRegistry {
     private final Map<ColumnReference, Expression> definitions = new HashMap<>();
     private final Map<ColumnReference, Supplier<ZaffreException>> denials = new HashMap<>();
     private final BitSet partialIds = new BitSet();
+    private final BitSet distinctResultIds = new BitSet();
     private final BitSet hiddenIds = new BitSet();
     private boolean hasNestedBarrier;
     private boolean hasBarrier;
@@ -76,6 +77,15 @@ public final class ColumnRegistry {
 
     public boolean isPartial(ColumnReference column) {
         return partialIds.get(column.index());
+    }
+
+    /** Records that {@code result} is that of a DISTINCT aggregate, by whose argument the aggregation below it groups for no other. */
+    public void markDistinctResult(ColumnReference result) {
+        distinctResultIds.set(result.index());
+    }
+
+    public boolean isDistinctResult(ColumnReference column) {
+        return distinctResultIds.get(column.index());
     }
 
     /** Records that a join of a view excludes rows of {@code scan} which the user may not read. */

@@ -93,6 +93,9 @@ class ViewRepeatabilityTest {
             0  | SELECT a.n, b.q AS inverse FROM w1 a LEFT JOIN (SELECT n, coalesce(100 / n, 1) AS q FROM w0) b USING (n)
             20 | SELECT n, 100 / n AS inverse FROM w1
             20 | SELECT n, sum(100 / n) + 1 AS inverse FROM w1 GROUP BY n
+            20 | SELECT n, sum(100 / n) AS inverse FROM w1 GROUP BY ROLLUP (n)
+            20 | SELECT n, count(DISTINCT 100 / n) + count(*) AS inverse FROM w1 GROUP BY n
+            20 | SELECT n, sum(DISTINCT 100 / n) + count(DISTINCT n) + max(100 / n) AS inverse FROM w1 GROUP BY CUBE (n)
             20 | SELECT n, max(q) AS inverse FROM (SELECT n, 100 / n AS q FROM w1 UNION ALL SELECT n, 7 FROM w1) t GROUP BY n
             20 | SELECT a.n, b.q AS inverse FROM w1 a LEFT JOIN (SELECT n, coalesce(100 / n, 1) AS q FROM w0) b USING (n)
             20 | SELECT n, q + count(*) OVER () AS inverse FROM (SELECT n, 100 / n AS q FROM w1 ORDER BY n LIMIT 40) t
