@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog of one planning run. It keeps the first answer to each question that shapes a plan. */
 final class RecordingCatalog implements Catalog {
-    private record UniqueKeyRequest(String tableName, List<String> columnNames) {}
+    /** The plan of a view's difference reads two versions of a dimension. */
+    private record UniqueKeyRequest(String tableName, String tableVersion, List<String> columnNames) {}
 
     private record UniqueKeyResult(TableSchema table, boolean isUnique) {}
 
@@ -126,7 +127,7 @@ final class RecordingCatalog implements Catalog {
     @Override
     public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
         return answers.computeIfAbsent(
-                        new UniqueKeyRequest(table.name(), columnNames),
+                        new UniqueKeyRequest(table.name(), table.version(), columnNames),
                         _ -> new UniqueKeyResult(
                                 table,
                                 catalog.isUnverifiedKey(table, columnNames)

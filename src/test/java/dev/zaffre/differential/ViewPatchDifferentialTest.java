@@ -49,6 +49,7 @@ class ViewPatchDifferentialTest {
             "WITH (distribute_by = 'hash(id, k3)') AS SELECT id / 2 AS id, k3, sum(amt), count(tag) FROM f GROUP BY 1, 2",
             "AS SELECT dt, grp, sum(amt), sum(qty * cost) AS c FROM f JOIN d1 ON k1 = d1.id GROUP BY 1, 2",
             "AS SELECT dt, grp, sum(amt - qty * cost) FROM f LEFT JOIN d1 ON k1 = d1.id GROUP BY 1, 2",
+            "AS SELECT dt, sum(qty) FROM f JOIN d1 ON k1 = d1.id LEFT JOIN d2 ON k2 = d2.id GROUP BY 1",
             "AS SELECT d3.grp, max(f.id), min(d1.cost) FROM f JOIN d1 ON k1 = d1.id LEFT JOIN d3 ON d1.parent = d3.id GROUP BY 1",
             "WITH (distribute_by = 'range(k3)') AS SELECT k3, ratio, min(amt), max(ts), var_pop(ratio) FROM f GROUP BY 1, 2");
 

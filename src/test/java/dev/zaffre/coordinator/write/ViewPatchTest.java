@@ -93,6 +93,27 @@ class ViewPatchTest {
     }
 
     @Test
+    void aDimensionGainsAndLosesADuplicateKey() {
+        // A join that reads only a unique key is simplified. The plans of the other views show which version has one.
+        views.fetchRows("CREATE TABLE t WITH (partition_by = 'day', file_rows = 1000) AS SELECT * FROM sales");
+        String template = "SELECT day, count(*), sum(amount) AS total FROM %s s %s JOIN product p"
+                + " ON s.product_id = p.id GROUP BY 1";
+        List<String> joinKinds = List.of("inner", "left");
+        joinKinds.forEach(
+                kind -> views.fetchRows("CREATE MATERIALIZED VIEW v_" + kind + " AS " + template.formatted("t", kind)));
+
+        for (int round = 0; round < 3; round++) {
+            for (String sql : List.of(
+                    "INSERT INTO product VALUES (7, 'duplicate', 1, '')",
+                    "DELETE FROM product WHERE category = 'duplicate'")) {
+                assertThat(measureMetric(AGGREGATED_ROWS, sql)).isZero();
+                joinKinds.forEach(kind ->
+                        views.assertResult("v_" + kind, template.formatted("(SELECT * FROM t LIMIT 100000000)", kind)));
+            }
+        }
+    }
+
+    @Test
     void aKeyOutsideTheBoundsOfTheFactsChangesNoState() {
         views.fetchRows("DROP MATERIALIZED VIEW by_product");
         Set<Long> fileIds = views.listFileIds("by_category");
