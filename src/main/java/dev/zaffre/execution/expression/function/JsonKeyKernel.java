@@ -25,7 +25,7 @@ record JsonKeyKernel(boolean readsArray) implements Kernel {
 
     private void computeKey(long start, int length, Invocation invocation, int row) {
         long end = start + length;
-        long zerosStart = findTrailingZeros(start, end);
+        long zerosStart = mayHaveTrailingZeros(start, end) ? findTrailingZeros(start, end) : end;
         if (zerosStart == end) {
             invocation.setString(row, start, length);
             return;
@@ -40,6 +40,18 @@ record JsonKeyKernel(boolean readsArray) implements Kernel {
             zerosStart = findTrailingZeros(source, end);
         }
         invocation.setString(row, keyStart, target - keyStart);
+    }
+
+    /** Disregards quotes, and so can search a register of bytes at a time. */
+    private static boolean mayHaveTrailingZeros(long start, long end) {
+        for (long point = Utf8.find(start, end, (byte) '.'); point != Utf8.NOT_FOUND; ) {
+            long fractionEnd = skipDigits(point + 1, end);
+            if (NativeMemory.getByte(fractionEnd - 1) == '0') {
+                return true;
+            }
+            point = Utf8.find(fractionEnd, end, (byte) '.');
+        }
+        return false;
     }
 
     /**

@@ -148,6 +148,18 @@ public final class Utf8 {
         return NOT_FOUND;
     }
 
+    /** Returns the address of the first byte that equals {@code value}, or {@link #NOT_FOUND}. */
+    static long find(long start, long end, byte value) {
+        for (long position = start; position < end; position += BYTES.length()) {
+            long matches = findByte(position, value);
+            if (matches != 0) {
+                long address = position + Long.numberOfTrailingZeros(matches);
+                return address < end ? address : NOT_FOUND;
+            }
+        }
+        return NOT_FOUND;
+    }
+
     /** Returns the number of occurrences of a string that do not overlap; none for the empty string. */
     static long countOccurrences(long start, long end, long searchAddress, int searchLength) {
         long count = 0;
