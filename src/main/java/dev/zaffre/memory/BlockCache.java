@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockCache {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final class Block {
         BlockChecksums checksums = BlockChecksums.NONE;
@@ -66,6 +67,12 @@ public final class BlockCache {
         long boundary = block.endAddress;
         long shift = Byte.SIZE * missingByteCount;
         return (readLong(boundary - Long.BYTES) >>> shift) | (readLong(boundary) << (Long.SIZE - shift));
+    }
+
+    /** Returns the 4 bytes at {@code address}, which must be aligned, so that they are in one block. */
+    public int readInt(long address) {
+        Block block = findBlock(address);
+        return block == null ? NativeMemory.getInt(address) : (int) INTS.get(block.bytes, block.getOffset(address));
     }
 
     public void copyBytes(long sourceAddress, long targetAddress, long byteCount) {

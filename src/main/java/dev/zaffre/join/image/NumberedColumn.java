@@ -5,21 +5,24 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A column that was built in table order, read by the numbers of its index. It belongs to one thread. */
 public final class NumberedColumn {
     private final ColumnSection column;
-    private final @Nullable RowOrder order;
+    private final int numberCount;
+    private final IntUnaryOperator tableRowReader;
     private final MemoryContext memory;
     private final ScratchVector scratch;
     private final int[] rows = new int[ColumnSource.BATCH_SIZE];
 
     /** Without an {@code order}, the numbers are the table rows. */
     public NumberedColumn(Buffer section, Type type, @Nullable RowOrder order, MemoryContext memory) {
-        this.order = order;
         this.memory = memory;
         column = new ColumnSection(section, type, memory);
+        numberCount = order == null ? column.getRowCount() : order.count();
+        tableRowReader = order == null ? IntUnaryOperator.identity() : order.createReader();
         scratch = new ScratchVector(type, memory);
     }
 
@@ -33,11 +36,11 @@ public final class NumberedColumn {
     }
 
     int getCount() {
-        return order == null ? column.getRowCount() : order.count();
+        return numberCount;
     }
 
     boolean isLive(int number) {
-        return order == null || order.getTableRow(number) >= 0;
+        return tableRowReader.applyAsInt(number) >= 0;
     }
 
     Vector readRange(int firstNumber, int count) {
@@ -47,7 +50,7 @@ public final class NumberedColumn {
     /** Returns the values of {@code numbers}, which are valid until the next call. A dead number has that of row 0. */
     Vector gather(int[] numbers, int count) {
         for (int index = 0; index < count; index++) {
-            rows[index] = order == null ? numbers[index] : Math.max(0, order.getTableRow(numbers[index]));
+            rows[index] = Math.max(0, tableRowReader.applyAsInt(numbers[index]));
         }
         return column.gather(rows, count, scratch);
     }

@@ -1,8 +1,10 @@
 package dev.zaffre.join.image;
 
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** For each of the {@code count} numbers of an index, its table row plus one as an int, or 0 if the number is dead. */
@@ -48,11 +50,13 @@ public record RowOrder(int count, Buffer tableRows, BlockChecksums checksums) {
 
     /** Returns whether each number is live and equals its table row. */
     public boolean isIdentity() {
-        return IntStream.range(0, count).allMatch(number -> getTableRow(number) == number);
+        IntUnaryOperator reader = createReader();
+        return IntStream.range(0, count).allMatch(number -> reader.applyAsInt(number) == number);
     }
 
-    /** Returns -1 for a dead number. */
-    int getTableRow(int number) {
-        return checksums.readInt(tableRows, number) - 1;
+    /** Returns one thread's function from a number to its table row, or -1 if it is dead. Consecutive reads of a block verify it once. */
+    IntUnaryOperator createReader() {
+        BlockCache cache = checksums.createCache();
+        return number -> cache.readInt(tableRows.slice(4L * number, 4).address()) - 1;
     }
 }
