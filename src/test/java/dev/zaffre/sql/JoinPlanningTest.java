@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import static dev.zaffre.sql.RetailCatalog.createColumn;
 import static dev.zaffre.sql.RetailCatalog.createTable;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -15,6 +16,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.access.Catalog;
+import dev.zaffre.sql.write.WritePlanner;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -199,6 +201,26 @@ class JoinPlanningTest {
         assertThat(explain("SELECT count(*) FROM trips c0" + joins))
                 .contains("Scan trips")
                 .doesNotContainPattern("Join.* keys=\\[]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MERGE INTO riders r USING (VALUES (1, 2), (5, 6)) c (id, city) ON rider_id = id WHEN MATCHED THEN UPDATE SET city = c.city",
+                "MERGE INTO riders r USING (VALUES (1, 2), (5, 6)) c (id, city) ON rider_id = id WHEN MATCHED THEN DELETE"
+                        + " WHEN NOT MATCHED THEN INSERT VALUES (id, c.city)",
+                "UPDATE riders SET city = c.city FROM (VALUES (1, 2), (5, 6)) c (id, city) WHERE rider_id = id",
+                "DELETE FROM riders USING (VALUES (1), (5)) c (id) WHERE rider_id = id"
+            })
+    void smallChangeOfALargeTableBuildsNoImageOfAllItsRowIds(String sql) {
+        catalog.indexedTableNames.add("riders");
+
+        QueryPlan query = requireNonNull(new WritePlanner(planner, catalog, new SqlStatement(sql))
+                        .planStatement()
+                        .rows())
+                .query();
+
+        assertThat(listSharedTables(query)).isEmpty();
     }
 
     private String explain(String sql) {

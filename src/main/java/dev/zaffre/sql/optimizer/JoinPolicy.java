@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.RowIds;
 import dev.zaffre.plan.ScanScopes;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Catalog;
@@ -72,7 +73,15 @@ public record JoinPolicy(Catalog catalog, Estimator estimator, Limits limits) {
     public boolean shouldShareImage(Scan scan) {
         return scan.table().lookupKey() == null
                 && !ScanScopes.isScope(scan.table().version())
+                && !isLargeWriteTarget(scan)
                 && (isShareable(scan.table()) || !isSelective(scan));
+    }
+
+    /** The write replaces the version whose row ids it reads, so no other statement would use an image of them. */
+    private static boolean isLargeWriteTarget(Scan scan) {
+        return scan.table().rowCount() >= MIN_LARGE_ROW_COUNT
+                && scan.columns().values().stream()
+                        .anyMatch(column -> column.name().equals(RowIds.ROW_INDEX.name()));
     }
 
     /** Like {@link #shouldShareImage(Scan)}, unless each probe would meet many rows of its key that the filter of {@code scan} rejects. */
