@@ -12,8 +12,11 @@ import java.util.concurrent.TimeUnit;
  * statement was planned quickly never waits for a slow or unknown one. Thread-safe.
  */
 final class PlanningScheduler implements AutoCloseable {
-    /** Longer statements are planned one at a time, because each needs about a hundred times its length of heap. */
+    /** Longer statements have fewer threads, because each needs about a hundred times its length of heap. */
     static final int MAX_SHORT_LENGTH = 32 << 10;
+
+    /** Longer statements are planned one at a time. Those up to it, such as the batches of an ingestion, do not wait for them. */
+    static final int MAX_MEDIUM_LENGTH = 256 << 10;
 
     private static final long MAX_FAST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_KNOWN_SHAPE_COUNT = 10_000;
@@ -22,6 +25,7 @@ final class PlanningScheduler implements AutoCloseable {
 
     private final FairExecutor fastExecutor;
     private final FairExecutor slowExecutor;
+    private final FairExecutor mediumExecutor;
     private final FairExecutor longExecutor = createExecutor("long", 1);
 
     /** The length of the last statement of each shape, if that was planned quickly. */
@@ -31,6 +35,7 @@ final class PlanningScheduler implements AutoCloseable {
     PlanningScheduler(int cpuCount) {
         fastExecutor = createExecutor("fast", Math.clamp(cpuCount, 2, 16));
         slowExecutor = createExecutor("slow", Math.clamp(cpuCount / 2, 2, 8));
+        mediumExecutor = createExecutor("medium", Math.clamp(cpuCount / 2, 1, 4));
     }
 
     /** Schedules {@code planning} of a statement of {@code length} characters, whose {@link QueryOwner#hashStatement} is {@code shape}. */
@@ -55,12 +60,13 @@ final class PlanningScheduler implements AutoCloseable {
     public void close() {
         fastExecutor.close();
         slowExecutor.close();
+        mediumExecutor.close();
         longExecutor.close();
     }
 
     private FairExecutor selectExecutor(int shape, long length) {
         if (length > MAX_SHORT_LENGTH) {
-            return longExecutor;
+            return length > MAX_MEDIUM_LENGTH ? longExecutor : mediumExecutor;
         }
         Long fastLength = fastLengthsByShape.getIfPresent(shape);
         return fastLength != null && length <= 2 * fastLength ? fastExecutor : slowExecutor;
