@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.expression.ConstantFolder;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ImageSpec;
@@ -315,8 +316,9 @@ public final class QueryPlanner {
     }
 
     private <T> T runStep(Supplier<T> step) {
-        return refuseDeepNesting(
-                () -> PlanningVersion.runPlanning(catalog::supportsVersion, () -> SharedOperands.runPlanning(step)));
+        return refuseDeepNesting(() -> PlanningVersion.runPlanning(
+                catalog::supportsVersion,
+                () -> SharedOperands.runPlanning(() -> ConstantFolder.reuseCastEvaluators(step))));
     }
 
     static <T> T refuseDeepNesting(Supplier<T> step) {

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Evaluates expressions without a table's rows, for the planner. */
 public final class ConstantFolder {
@@ -33,10 +34,30 @@ public final class ConstantFolder {
     private static final ThreadLocal<MemoryPool> POOLS =
             ThreadLocal.withInitial(() -> new MemoryPool("constant folding", MEMORY_LIMIT));
 
+    private static final ScopedValue<CastEvaluators> CAST_EVALUATORS = ScopedValue.newInstance();
+
     private ConstantFolder() {}
+
+    /** Returns the result of {@code planning}, whose casts of literals share their evaluators. */
+    public static <T> T reuseCastEvaluators(Supplier<T> planning) {
+        if (CAST_EVALUATORS.isBound()) {
+            return planning.get();
+        }
+        MemoryPool pool = POOLS.get();
+        try (MemoryContext memory = pool.createContext()) {
+            return ScopedValue.where(CAST_EVALUATORS, new CastEvaluators(memory))
+                    .call(planning::get);
+        } finally {
+            pool.trim();
+        }
+    }
 
     /** Returns the value of {@code expression}, or throws the {@link ZaffreException} that execution would throw. */
     public static Literal evaluate(Expression expression) {
+        Literal cast = CAST_EVALUATORS.isBound() ? CAST_EVALUATORS.get().tryEvaluate(expression) : null;
+        if (cast != null) {
+            return cast;
+        }
         MemoryPool pool = POOLS.get();
         try (MemoryContext memory = pool.createContext()) {
             Vector result = Evaluator.create(expression, memory).evaluate(new Batch(1, List.of()));
