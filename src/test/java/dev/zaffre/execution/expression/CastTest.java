@@ -49,6 +49,27 @@ class CastTest {
         }
     }
 
+    /** Slashes, or a second space before the time, make the text take the general parser. */
+    @Property(seed = "3", tries = 5000)
+    void plainTimesAreParsedLikeAnyOtherText(@ForAll Random random) {
+        String date = "%04d-%02d-%02d"
+                .formatted(
+                        random.nextBoolean() ? random.nextInt(3) : random.nextInt(10_000),
+                        random.nextInt(14),
+                        random.nextInt(33));
+        String time = "%02d:%02d:%02d.%06d"
+                .formatted(random.nextInt(26), random.nextInt(62), random.nextInt(62), random.nextInt(1_000_000))
+                .substring(0, random.nextInt(8, 16));
+        for (Type type : List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ)) {
+            assertThat(tryParse(date, type))
+                    .as("%s as %s", date, type)
+                    .isEqualTo(tryParse(date.replace('-', '/'), type));
+            assertThat(tryParse(date + (random.nextBoolean() ? " " : "T") + time, type))
+                    .as("%s %s as %s", date, time, type)
+                    .isEqualTo(tryParse(date + "  " + time, type));
+        }
+    }
+
     /** Returns the value, or the code of the error. */
     private static Object tryParse(String text, Type type) {
         try {

@@ -27,6 +27,12 @@ public final class TimeText {
                     + "| *+(?!BC$)(?<zoneName>[A-Z][\\w/:+-]{0,63}))?(?<lastEra> ++BC)?",
             Pattern.CASE_INSENSITIVE);
 
+    /** The layout that programs write, with a zero for each digit. Text may end after the date, the seconds or any later digit. */
+    private static final String PLAIN_LAYOUT = "0000-00-00 00:00:00.000000";
+
+    private static final int PLAIN_DATE_LENGTH = PLAIN_LAYOUT.indexOf(' ');
+    private static final int PLAIN_SECONDS_LENGTH = PLAIN_LAYOUT.indexOf('.');
+
     private static final int MAX_OFFSET_HOUR = 15;
     private static final int MAX_DATE_TIME_LENGTH = 32;
 
@@ -68,12 +74,52 @@ public final class TimeText {
      * TIMESTAMPTZ without one is in {@code defaultZone}.
      */
     public static long parse(String text, Type type, ZoneOffsets defaultZone) {
+        if (hasPlainLayout(text)) {
+            return parsePlainText(text, type, defaultZone);
+        }
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "infinity" -> InfiniteTimes.getInfinity(type);
             case "-infinity" -> -InfiniteTimes.getInfinity(type);
             case "epoch" -> 0;
             default -> parseFields(DATE_TIME.matcher(text), type, defaultZone);
         };
+    }
+
+    private static boolean hasPlainLayout(String text) {
+        int length = text.length();
+        if (length != PLAIN_DATE_LENGTH && (length < PLAIN_SECONDS_LENGTH || length > PLAIN_LAYOUT.length())) {
+            return false;
+        }
+        for (int index = 0; index < length; index++) {
+            char actual = text.charAt(index);
+            char expected = PLAIN_LAYOUT.charAt(index);
+            boolean matches = expected == '0'
+                    ? actual >= '0' && actual <= '9'
+                    : actual == expected || (expected == ' ' && actual == 'T');
+            if (!matches) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Reads text in {@link #PLAIN_LAYOUT} without the regular expression, which takes many times as long. */
+    private static long parsePlainText(String text, Type type, ZoneOffsets zone) {
+        int year = ChronoField.YEAR_OF_ERA.checkValidIntValue(readDigits(text, 0, 4));
+        long day = LocalDate.of(year, readDigits(text, 5, 2), readDigits(text, 8, 2))
+                .toEpochDay();
+        long micros = computeTimeOfDay(
+                readDigits(text, 11, 2), readDigits(text, 14, 2), readDigits(text, 17, 2), readDigits(text, 20, 6));
+        return convertLocalTime(day, micros, type, zone);
+    }
+
+    /** The digits past the end of {@code text} are zeros. */
+    private static int readDigits(String text, int startIndex, int digitCount) {
+        int value = 0;
+        for (int index = startIndex; index < startIndex + digitCount; index++) {
+            value = 10 * value + (index < text.length() ? text.charAt(index) - '0' : 0);
+        }
+        return value;
     }
 
     private static long parseFields(Matcher fields, Type type, ZoneOffsets defaultZone) {
@@ -86,16 +132,17 @@ public final class TimeText {
         long day = parseDay(fields);
         long micros = parseTimeOfDay(fields);
         ZoneOffsets zone = fields.group("zoneName") == null ? defaultZone : parseZoneName(fields.group("zoneName"));
+        return type.equals(Type.TIMESTAMPTZ) && fields.group("offsetSign") != null
+                ? toTimestamp(day, micros - parseOffset(fields) * Calendar.MICROS_PER_SECOND)
+                : convertLocalTime(day, micros, type, zone);
+    }
+
+    private static long convertLocalTime(long day, long micros, Type type, ZoneOffsets zone) {
         if (type.equals(Type.DATE)) {
             return Calendar.checkDate(day);
         }
-        if (type.equals(Type.TIMESTAMPTZ)) {
-            int offset = fields.group("offsetSign") == null
-                    ? zone.getOffsetAtLocalTime(toTimestamp(day, micros))
-                    : parseOffset(fields);
-            micros -= offset * Calendar.MICROS_PER_SECOND;
-        }
-        return toTimestamp(day, micros);
+        int offset = type.equals(Type.TIMESTAMPTZ) ? zone.getOffsetAtLocalTime(toTimestamp(day, micros)) : 0;
+        return toTimestamp(day, micros - offset * Calendar.MICROS_PER_SECOND);
     }
 
     private static long toTimestamp(long day, long micros) {
@@ -113,15 +160,18 @@ public final class TimeText {
     }
 
     private static long parseTimeOfDay(Matcher fields) {
-        int minute = getField(fields, "minute");
+        if (getField(fields, "offsetHour") > MAX_OFFSET_HOUR) {
+            throw new DateTimeException("A field is out of range");
+        }
         double fraction = Double.parseDouble("0" + Objects.requireNonNullElse(fields.group("fraction"), ""));
-        long secondMicros = getField(fields, "second") * Calendar.MICROS_PER_SECOND
-                + (long) Math.rint(fraction * Calendar.MICROS_PER_SECOND);
-        long micros = (getField(fields, "hour") * 60L + minute) * Calendar.MICROS_PER_MINUTE + secondMicros;
-        if (minute > 59
-                || getField(fields, "offsetHour") > MAX_OFFSET_HOUR
-                || secondMicros > Calendar.MICROS_PER_MINUTE
-                || micros > Calendar.MICROS_PER_DAY) {
+        return computeTimeOfDay(getField(fields, "hour"), getField(fields, "minute"), getField(fields, "second"), (long)
+                Math.rint(fraction * Calendar.MICROS_PER_SECOND));
+    }
+
+    private static long computeTimeOfDay(int hour, int minute, int second, long fractionMicros) {
+        long secondMicros = second * Calendar.MICROS_PER_SECOND + fractionMicros;
+        long micros = (hour * 60L + minute) * Calendar.MICROS_PER_MINUTE + secondMicros;
+        if (minute > 59 || secondMicros > Calendar.MICROS_PER_MINUTE || micros > Calendar.MICROS_PER_DAY) {
             throw new DateTimeException("A field is out of range");
         }
         return micros;
