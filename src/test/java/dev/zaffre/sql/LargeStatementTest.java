@@ -41,6 +41,14 @@ class LargeStatementTest {
     }
 
     @Test
+    void longValuesListIsCompressedInItsPlan() {
+        String rows = repeatTerm("(#, DATE '2026-12-31', 'web', 1.25)", ",", 5_000);
+
+        assertThat(QueryPlanner.estimateHeapBytes(PLANNER.plan("VALUES " + rows)))
+                .isLessThan(300_000);
+    }
+
+    @Test
     void planningStopsWhenItIsCancelled() {
         List<Long> reservations = new ArrayList<>();
         PlanningBudget budget = new PlanningBudget(Long.MAX_VALUE, "no limit", reservations::add);

@@ -8,7 +8,6 @@ import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
@@ -186,11 +185,12 @@ public final class Fragmenter {
 
     private static RowStream planValues(Values values, List<ColumnReference> required) {
         List<Integer> positions = RowStream.findPositions(required, values.columns());
-        List<List<Literal>> rows = values.rows().stream()
-                .map(row -> positions.stream().map(row::get).toList())
-                .toList();
-        return RowStream.start(
-                new PlanNode.Values(RowStream.listTypes(required), rows), Placement.ROOT, rows.size(), required);
+        PlanNode.Values node = GeneratedValues.packRows(
+                RowStream.listTypes(required),
+                values.rows().stream()
+                        .map(row -> positions.stream().map(row::get).toList())
+                        .iterator());
+        return RowStream.start(node, Placement.ROOT, values.rows().size(), required);
     }
 
     private RowStream planSnapshot(Snapshot snapshot, List<ColumnReference> required) {

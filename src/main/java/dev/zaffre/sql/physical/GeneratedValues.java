@@ -15,10 +15,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** Builds the step that emits {@link Generated} rows. */
+/** Builds the step that emits {@link Generated} rows, or those of a VALUES list. */
 final class GeneratedValues {
     /** The rows after this much of the plan's encoding are compressed. */
-    private static final long MAX_LITERAL_BYTES = 128 << 10;
+    private static final long MAX_LITERAL_BYTES = 20 << 10;
 
     /** The encoding of a literal without its text. */
     private static final int LITERAL_BYTES = 10;
@@ -31,6 +31,11 @@ final class GeneratedValues {
         Iterator<List<Literal>> rows = Iterators.concat(Iterators.transform(
                 generated.groupIndexes().stream().iterator(),
                 groupIndex -> iterateRows(generated, groupIndex, columnIndexes)));
+        return packRows(RowStream.listTypes(outputs), rows);
+    }
+
+    /** Keeps the first of {@code rows} as literals. The others take far less heap, and time to encode, as frames. */
+    static PlanNode.Values packRows(List<Type> types, Iterator<List<Literal>> rows) {
         List<List<Literal>> firstRows = new ArrayList<>();
         for (long byteCount = 0; rows.hasNext() && byteCount < MAX_LITERAL_BYTES; ) {
             List<Literal> row = rows.next();
@@ -43,7 +48,6 @@ final class GeneratedValues {
             byteCount += rowBytes;
             firstRows.add(row);
         }
-        List<Type> types = RowStream.listTypes(outputs);
         return new PlanNode.Values(
                 types, firstRows, rows.hasNext() ? LiteralRows.compressRows(types, rows) : List.of());
     }
