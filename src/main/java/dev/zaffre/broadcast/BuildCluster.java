@@ -39,7 +39,10 @@ record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWo
 
     /** Returns whether to try another builder after {@code failure} of the last of {@code failedBuilders}. */
     static boolean shouldRetry(Throwable failure, Collection<LiveWorker> failedBuilders) {
-        return dependsOnBuilder(ZaffreException.from(failure)) && failedBuilders.size() < MAX_BUILDER_COUNT;
+        ZaffreException cause = ZaffreException.from(failure);
+        return dependsOnBuilder(cause)
+                && !(cause instanceof AcquisitionFailure)
+                && failedBuilders.size() < MAX_BUILDER_COUNT;
     }
 
     static boolean dependsOnBuilder(ZaffreException failure) {

@@ -110,7 +110,11 @@ public final class ImageDirectory {
                             .thenAccept(descriptor -> descriptors.put(spec.id(), descriptor))
                             .whenComplete((_, failure) -> {
                                 if (failure != null) {
-                                    lease.completeExceptionally(ZaffreException.from(failure));
+                                    ZaffreException cause = ZaffreException.from(failure);
+                                    lease.completeExceptionally(
+                                            BuildCluster.dependsOnBuilder(cause)
+                                                    ? new AcquisitionFailure(cause)
+                                                    : cause);
                                 }
                             }));
         }

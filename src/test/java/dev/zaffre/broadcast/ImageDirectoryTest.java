@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.retry.FailureRule;
 import dev.zaffre.plan.ImageSpec.TableImage;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.transport.codec.RecordCodec;
@@ -254,12 +255,40 @@ class ImageDirectoryTest {
     }
 
     @Test
+    void enclosingSubqueriesDoNotRepeatTheBuildsOfAFailedImage() {
+        AtomicInteger runCount = new AtomicInteger();
+        PlanRunner innermostRunner = _ -> {
+            runCount.incrementAndGet();
+            return CompletableFuture.failedFuture(
+                    new ZaffreException(ErrorCode.WORKER_LOST, "Cannot fetch the filter"));
+        };
+
+        CompletableFuture<ImageLease> lease = acquireNestedSubquery(3, innermostRunner);
+
+        assertThatThrownBy(lease::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        ZaffreException.class,
+                        failure -> assertThat(FailureRule.classifyFailure(failure, false))
+                                .isEqualTo(FailureRule.UNAVAILABLE_WORKER));
+        assertThat(runCount).hasValue(3);
+    }
+
+    @Test
     void acquisitionWithoutWorkersFails() {
         cluster.workers.forEach(cluster::removeWorker);
 
         assertThatThrownBy(() -> cluster.acquireLease(spec)).hasMessageContaining("No live worker");
         assertThatThrownBy(() -> cluster.acquireLease(table.createSubquerySpec(KEY)))
                 .hasMessageContaining("No live worker");
+    }
+
+    /** Acquires a subquery with {@code depth} levels, each of which first acquires the next. */
+    private CompletableFuture<ImageLease> acquireNestedSubquery(int depth, PlanRunner innermostRunner) {
+        PlanRunner runner = depth == 1
+                ? innermostRunner
+                : _ -> acquireNestedSubquery(depth - 1, innermostRunner).thenApply(_ -> List.of());
+        return cluster.directory.acquire(List.of(table.createSubquerySpec(KEY)), (_, _) -> runner);
     }
 
     private List<SectionDescriptor> listSections(ImageLease lease) {
