@@ -68,8 +68,9 @@ final class SectionPublisher implements AutoCloseable {
     void useIndex(SectionId id, @Nullable SectionOrigin origin) {
         index = id.index();
         if (!index.inTableOrder()) {
-            order = computeOrder(
-                    (KeyIndex) Futures.getResult(acquireSection(id, origin).getView()));
+            KeyIndex keyIndex =
+                    (KeyIndex) Futures.getResult(acquireSection(id, origin).getView());
+            order = computeOrder(keyIndex, keyIndex.getRowCount());
         } else if (index.rowCount() != table.getRowCount()) {
             throw new ZaffreException(
                     ErrorCode.DATA_CORRUPT,
@@ -124,11 +125,11 @@ final class SectionPublisher implements AutoCloseable {
             return null;
         }
         if (patch.isEmpty()) {
-            adoptIndex(baseIndex);
+            adoptIndex(baseIndex, baseIndex);
             return addUnchangedSection(base.getId());
         }
         SectionFile file = writeFile(patch.createIndexWriter(memory));
-        adoptIndex(openIndex(file));
+        adoptIndex(openIndex(file), baseIndex);
         return addPatchedSection(base.getId(), patchFile, file);
     }
 
@@ -147,15 +148,16 @@ final class SectionPublisher implements AutoCloseable {
         return addPatchedSection(base.getId(), patchFile, file);
     }
 
-    private void adoptIndex(KeyIndex continuedIndex) {
-        order = computeOrder(continuedIndex);
+    /** It probes {@code baseIndex}, which is usually resident. Each probe of a new file would copy and verify a block. */
+    private void adoptIndex(KeyIndex continuedIndex, KeyIndex baseIndex) {
+        order = computeOrder(baseIndex, continuedIndex.getRowCount());
         index = summarizeIndex(continuedIndex, order == null);
     }
 
-    private @Nullable RowOrder computeOrder(KeyIndex keyIndex) {
+    private @Nullable RowOrder computeOrder(KeyIndex keyIndex, int numberCount) {
         RowOrder rowOrder = new RowOrder(
-                keyIndex.getRowCount(),
-                writeFile(RowOrder.createWriter(keyIndex, table, request.keys()))
+                numberCount,
+                writeFile(RowOrder.createWriter(keyIndex, numberCount, table, request.keys()))
                         .getVerifiedBuffer());
         return rowOrder.isIdentity() ? null : rowOrder;
     }

@@ -4,6 +4,7 @@ import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -19,16 +20,21 @@ public record RowOrder(int count, Buffer tableRows, BlockChecksums checksums) {
         void visitKey(int tableRow, long word, int number);
     }
 
-    /** Returns the writer of {@code tableRows} for a {@code table} whose {@code keys} are those of {@code index}. */
-    public static SectionWriter createWriter(KeyIndex index, StagedTable table, List<Integer> keys) {
-        long size = 4L * index.getRowCount();
+    /**
+     * Returns the writer of {@code tableRows} for the {@code keys} of {@code table}. As in an {@link IndexPatch}, those that {@code index}
+     * lacks take the following numbers below {@code numberCount}, in table order.
+     */
+    public static SectionWriter createWriter(KeyIndex index, int numberCount, StagedTable table, List<Integer> keys) {
+        long size = 4L * numberCount;
         return SectionWriter.create(size + SectionCursor.MAX_OVERHEAD, cursor -> {
             Buffer tableRows = cursor.take(size);
+            PrimitiveIterator.OfInt addedNumbers =
+                    IntStream.range(index.getRowCount(), numberCount).iterator();
             visitKeys(index, table, keys, (tableRow, _, number) -> {
-                if (number == WordTable.NO_ROW) {
+                if (number == WordTable.NO_ROW && !addedNumbers.hasNext()) {
                     throw cursor.createCorruptionException("the index lacks the key of table row " + tableRow);
                 }
-                tableRows.setInt(number, tableRow + 1);
+                tableRows.setInt(number == WordTable.NO_ROW ? addedNumbers.nextInt() : number, tableRow + 1);
             });
         });
     }
