@@ -211,7 +211,9 @@ class RecoveryTest {
     @ParameterizedTest
     @MethodSource("listDeferredStatements")
     void aDeferredResultBeyondTheSpoolIsExactOrFailsExplicitly(String sql, String supersetSql) throws IOException {
-        startDeferringCluster(sql);
+        // With more spill space, the coordinator could take the remaining rows and release the workers before the first
+        // loss.
+        startDeferringCluster(sql, Map.of("execution.spill_limit", "2MB"));
         List<String> rows = new ArrayList<>();
         boolean isComplete = true;
 
@@ -229,7 +231,7 @@ class RecoveryTest {
     @ParameterizedTest
     @MethodSource("listDeferredStatements")
     void aDeferredResultIsExactAfterLossesBeforeItsFirstFetch(String sql, String supersetSql) throws IOException {
-        startDeferringCluster(sql);
+        startDeferringCluster(sql, Map.of());
         List<String> rows = new ArrayList<>();
 
         try (Query query = client.submit(QueryRequest.of(sql))) {
@@ -252,8 +254,9 @@ class RecoveryTest {
         return cluster.readMetric(TestCluster.COORDINATOR, "zaffre_spool_disk_bytes") > 0;
     }
 
-    private void startDeferringCluster(String sql) {
+    private void startDeferringCluster(String sql, Map<String, String> additionalSettings) {
         Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
+        settings.putAll(additionalSettings);
         settings.put("planner.partitioned_join_rows", sql.contains("USING") ? "0" : "200000");
         startCluster(settings);
     }
