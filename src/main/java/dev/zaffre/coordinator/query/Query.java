@@ -8,6 +8,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.Timeouts;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
@@ -315,6 +316,8 @@ public final class Query {
         QueryState state = computeState(status);
         boolean isFinished = wasSpooled && ((state == QueryState.CANCELLED && !isInterrupted) || mayHaveCommitted());
         ErrorDetail error = isFinished ? null : describeFailure(status);
+        // Subqueries and attempts are released separately, so the sum is incomplete until the last release.
+        Work work = isReleased() ? execution.getStatistics().work() : Work.NONE;
         PreparedQuery.Statistics statistics = execution.getStatistics();
         double elapsedMillis = getElapsedMillis();
         long startedAfterNanos = isStarted ? startNanos - submitNanos : Math.round(elapsedMillis * 1e6);
@@ -329,14 +332,14 @@ public final class Query {
                 toMillis(queuedNanos
                         + Math.max(0, startedAfterNanos - (admissionNanos - submitNanos))
                         + Math.round(statistics.admissionMs() * 1e6)),
-                statistics.workerCpuMs(),
-                statistics.work().scannedBytes(),
+                toMillis(work.cpuNanos()),
+                work.scannedBytes(),
                 status.rowCount(),
                 error == null ? null : error.message(),
                 coordinatorId,
                 statistics.planningMs(),
-                toMillis(statistics.work().diskNanos()),
-                toMillis(statistics.work().lookupNanos()),
+                toMillis(work.diskNanos()),
+                toMillis(work.lookupNanos()),
                 wasSpooled
                         ? toMillis(
                                 (isClosed() ? lifetimeNanos : System.nanoTime() - submitNanos) - executionNanos.get())

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.coordinator.scheduling.HedgingMode;
 import dev.zaffre.coordinator.write.SqlSessions;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.NodeEndpoints;
@@ -21,6 +22,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -89,7 +91,8 @@ class SystemTablesTest {
     @Test
     void aQueryCountsTheWorkOfItsSubqueries() throws IOException {
         DuckDb.writeParquet(directory.resolve("data/items/0.parquet"), "SELECT range AS id FROM range(100000)");
-        try (var _ = startCluster()) {
+        // A backup attempt would scan the table once more.
+        try (var _ = startCluster(HedgingMode.OFF)) {
             fetchRows(ROOT, "SELECT sum(id % 7) FROM items");
             fetchRows(ROOT, "SELECT sum(id % 7) FROM items WHERE id % 11 < (SELECT max(id % 5) FROM items)");
 
@@ -98,8 +101,10 @@ class SystemTablesTest {
             waitUntil(
                     "both queries are released",
                     () -> fetchRows(ROOT, scannedBytes).size() == 2);
-            assertThat(fetchRows(ROOT, "SELECT max(scanned_bytes) / min(scanned_bytes) FROM (" + scannedBytes + ") q"))
-                    .containsExactly("[2]");
+            List<Long> byteCounts = fetchRows(ROOT, scannedBytes).stream()
+                    .map(row -> Long.valueOf(row.substring(1, row.length() - 1)))
+                    .toList();
+            assertThat(byteCounts.getLast()).isEqualTo(2 * byteCounts.getFirst());
         }
     }
 
@@ -119,13 +124,21 @@ class SystemTablesTest {
     }
 
     private TestCluster startCluster() throws IOException {
+        return startCluster(HedgingMode.ON);
+    }
+
+    private TestCluster startCluster(HedgingMode hedging) throws IOException {
         Path users = Files.write(directory.resolve("users"), List.of("root admin " + ROOT, "ann user " + ANN));
         cluster = TestCluster.start(
                 directory.resolve("data"),
                 directory.resolve("state"),
                 2,
                 List.of(),
-                Map.of("access.users_file", users.toString()));
+                Map.of(
+                        "access.users_file",
+                        users.toString(),
+                        "query.hedging",
+                        hedging.name().toLowerCase(Locale.ROOT)));
         return cluster;
     }
 

@@ -10,7 +10,9 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.Authenticator;
+import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.query.PreparedQuery;
+import dev.zaffre.coordinator.query.QueryRecord;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.spool.NumberedRows;
 import dev.zaffre.spool.Spool;
@@ -163,6 +165,10 @@ final class ApiHarness implements AutoCloseable {
 
     JsonNode fetchStatus(String queryId) {
         return send("GET", "/" + queryId, "").readJson();
+    }
+
+    QueryRecord createRecord(String queryId) {
+        return registry.getQuery(User.ANONYMOUS, queryId).createRecord("coordinator");
     }
 
     String fetchState(String queryId) {

@@ -29,6 +29,7 @@ final class FakeQuery implements PreparedQuery {
 
     volatile boolean areWorkersFull;
     volatile boolean hasBegunCommit;
+    volatile Statistics statistics = new Statistics(1, 0, 2, 7.0);
     /** The planning thread waits for it. */
     volatile CompletableFuture<Void> planningEnd = CompletableFuture.completedFuture(null);
 
@@ -114,6 +115,6 @@ final class FakeQuery implements PreparedQuery {
 
     @Override
     public Statistics getStatistics() {
-        return new Statistics(1, 0, 2, 7.0);
+        return statistics;
     }
 }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.query.PreparedQuery.Statistics;
 import dev.zaffre.protocol.http.ApiHarness.Reply;
 import dev.zaffre.spool.NumberedRows;
 import dev.zaffre.testing.Polling;
@@ -41,6 +43,24 @@ class QueryLifecycleTest {
     void stopServer() {
         api.close();
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void aRecordHasNoPartialWorkBeforeTheLastRelease() {
+        api = new ApiHarness(directory);
+        FakeQuery query = FakeQuery.createProducing(1);
+        query.statistics = new Statistics(1, 0, new Work(1_000_000, 100, 2_000_000, 3_000_000), 0, null);
+        String queryId = api.submitQuery(query);
+        api.waitUntilSpooled(queryId);
+
+        assertThat(api.createRecord(queryId))
+                .extracting("cpuMs", "scannedBytes", "diskMs", "lookupMs")
+                .containsExactly(0.0, 0L, 0.0, 0.0);
+
+        query.statistics = new Statistics(1, 0, new Work(2_000_000, 200, 4_000_000, 6_000_000), 0, 7.0);
+        assertThat(api.createRecord(queryId))
+                .extracting("cpuMs", "scannedBytes", "diskMs", "lookupMs")
+                .containsExactly(2.0, 200L, 4.0, 6.0);
     }
 
     @Test
