@@ -54,5 +54,8 @@ first run lost `uuid[]` in `INSERT`, and `time` and JSON in unions and text arra
 are refused, all of which put such a value into or beside a `bytea`. Two differ, because JSON in a union or a text array is now normalized. The run also showed
 that an inferred array was described as its element, so asyncpg's string for `tags || $1` was parsed as an array.
 
+Describing every such parameter as an array broke `int_array || $1` with an integer: asyncpg looks up any array type but `text[]` with a catalog query that is
+unsupported. Supporting that query would not help, since asyncpg would then require a list. So this operand is described as an element, as in the previous release.
+
 **Wrong guess.** Declared text seemed to need no memory of its other uses. But `day BETWEEN $1 AND $1 + 7` had worked only through the last trial,
 so text that one context has read as a date is a date in later arithmetic with an integer.

@@ -229,11 +229,17 @@ final class PreparedStatement {
         return oids;
     }
 
+    /**
+     * An operand of {@code ||} is described as an element, because asyncpg cannot send most arrays. An element that is decoded as a
+     * string would be parsed as an array, so its operand is described as one.
+     */
     private static int getOid(ParameterDescription description) {
         boolean hasArrayType = description.type().isArray();
         Type scalarType = hasArrayType ? description.type().getElementType() : description.type();
         PostgresType type = scalarType.equals(Type.UUID) ? PostgresType.UUID : PostgresType.from(scalarType);
-        return description.isArray() || hasArrayType ? type.getArrayOid() : type.getOid();
+        boolean isElement =
+                description.acceptsElement() && !type.getParameterType().equals(Type.VARCHAR);
+        return description.isArray() || (hasArrayType && !isElement) ? type.getArrayOid() : type.getOid();
     }
 
     /** In ANY and ALL, a NULL array is equivalent to one whose only element is NULL. */

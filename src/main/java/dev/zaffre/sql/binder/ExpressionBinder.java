@@ -275,6 +275,9 @@ final class ExpressionBinder {
             return compareRows(name, node);
         }
         List<Expression> bound = bindAll(operands);
+        if (name.equals("||")) {
+            context.parameters.recordConcatenation(operands, bound);
+        }
         List<Expression> resolved = Streams.zip(
                         operands.stream(),
                         bound.stream(),

@@ -29,6 +29,8 @@ final class ParameterBinder {
     private final SequencedMap<Integer, Type> inferredTypes = new LinkedHashMap<>();
     private final Map<Integer, SuggestedType> suggestedTypes = new HashMap<>();
     private final BitSet arrayIndexes = new BitSet();
+    /** The parameters whose type is inferred from a concatenation with an array. */
+    private final BitSet concatenatedIndexes = new BitSet();
     /** The parameters that are declared as text, and that a context has read as a date. */
     private final BitSet dateIndexes = new BitSet();
 
@@ -113,6 +115,18 @@ final class ParameterBinder {
         return addsDays ? functions.adapt(value, Type.DATE) : value;
     }
 
+    /** Records each untyped parameter among {@code nodes}, whose bindings are {@code operands}, that is concatenated with an array. */
+    void recordConcatenation(List<SqlExpression> nodes, List<Expression> operands) {
+        if (operands.stream().noneMatch(operand -> operand.type().isArray())) {
+            return;
+        }
+        for (int index = 0; index < nodes.size(); index++) {
+            if (nodes.get(index) instanceof Parameter parameter && operands.get(index) instanceof Untyped) {
+                concatenatedIndexes.set(parameter.index());
+            }
+        }
+    }
+
     private @Nullable Type findDeclaredType(SqlExpression node) {
         Type type =
                 node instanceof Parameter parameter ? parameters.declaredTypes().get(parameter.index()) : null;
@@ -172,6 +186,7 @@ final class ParameterBinder {
                 .mapToObj(index -> new ParameterDescription(
                         inferredTypes.getOrDefault(index, getValueOrNull(index).type()),
                         arrayIndexes.get(index),
+                        concatenatedIndexes.get(index),
                         suggestedTypes.getOrDefault(index, new SuggestedType(Type.VARCHAR))))
                 .toList();
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGStatement;
 import org.postgresql.util.PGobject;
 
 /** Binds values with a declared type. The driver sends {@code ?} as {@code $1}, which repeats the parameter. */
@@ -213,15 +214,15 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            {x,y}   ; ARRAY['old']
-            {}      ; ARRAY[quantity]
-            {7}     ; ARRAY[quantity]
-            {TOKEN} ; ARRAY[token]
-            {1.0}   ; ARRAY[to_jsonb(id)]
-            {9:00}  ; ARRAY[sold_at::time]
+            {x,y}   ; ARRAY['old'] || ?
+            {}      ; ARRAY[quantity] @> ?
+            {7}     ; array_cat(ARRAY[quantity], ?)
+            {TOKEN} ; ARRAY[token] || ?
+            {1.0}   ; ARRAY[to_jsonb(id)] || ?
+            {9:00}  ; ARRAY[sold_at::time] || ?
             """)
-    void aParameterWhoseContextIsAnArrayIsDescribedAsOne(String text, String array) throws SQLException {
-        String sql = "SELECT (%s || ?)::text FROM sample WHERE id = 1".formatted(array);
+    void aParameterWhoseContextIsAnArrayIsDescribedAsOne(String text, String expression) throws SQLException {
+        String sql = "SELECT (%s)::text FROM sample WHERE id = 1".formatted(expression);
         List<String> outcomes = new ArrayList<>();
         for (Connection database : List.of(server.getConnection(), connection)) {
             try (var query = database.prepareStatement(sql)) {
@@ -234,6 +235,30 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             }
         }
         assertThat(outcomes.getLast()).isEqualTo(outcomes.getFirst());
+    }
+
+    /** asyncpg encodes a value as the described type, and cannot encode these arrays. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            ARRAY[1] || ?                 ; int4    ; 5          ; {1,5}
+            ARRAY[1] || ?                 ; int4    ;            ; {1,NULL}
+            ? || ARRAY[1::bigint]         ; int8    ; 5          ; {5,1}
+            ARRAY[1] || 2 || ?            ; int4    ; 5          ; {1,2,5}
+            ARRAY[1.5] || ?               ; numeric ; 2.5        ; {1.5,2.5}
+            ARRAY[true] || ?              ; bool    ; false      ; {t,f}
+            ARRAY[DATE '2024-01-01'] || ? ; date    ; 2024-02-29 ; {2024-01-01,2024-02-29}
+            """)
+    void aParameterThatIsConcatenatedWithAnArrayIsDescribedAsItsElement(
+            String expression, String expectedTypeName, String text, String expectedArray) throws SQLException {
+        try (var query = connection.prepareStatement("SELECT (%s)::text".formatted(expression))) {
+            query.unwrap(PGStatement.class).setPrepareThreshold(1);
+            assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo(expectedTypeName);
+            query.setObject(1, text, Types.OTHER);
+            try (var rows = query.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getString(1)).isEqualTo(expectedArray);
+            }
+        }
     }
 
     @Test
