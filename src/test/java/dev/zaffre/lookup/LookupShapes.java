@@ -32,6 +32,7 @@ final class LookupShapes {
             "SELECT f.*, flag FROM (%s) f LEFT JOIN (SELECT id, flag + 1 AS flag FROM PROFILE) p ON p.id = f.k AND p.flag = f.day",
             "SELECT f.*, 1 AS flag FROM (%s) f WHERE k IN (SELECT id FROM PROFILE WHERE flag = 1)",
             "SELECT f.*, 0 AS flag FROM (%s) f WHERE NOT EXISTS (SELECT 1 FROM PROFILE p WHERE p.id = f.k AND flag = 1)",
+            "SELECT f.*, p.flag + q.flag AS flag FROM (%s) f JOIN PROFILE p ON p.id = f.k JOIN PROFILE q ON q.id = f.k",
             "SELECT f.*, (SELECT flag FROM PROFILE p WHERE p.id = f.k) AS flag FROM (%s) f");
 
     /** Each defines the WITH query j. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs generated queries over a store that changes on every read. The rows of each customer must equal those that the query gives for a
@@ -31,6 +32,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LookupVersionTest {
     private static final int SEED_COUNT = Integer.getInteger("zaffre.lookup.seedCount", 120);
     private static final int WRITE_INTERVAL = 8;
+    /** The workers agree on a single customer by chance in some executions. */
+    private static final int EXECUTION_COUNT = 4;
+
     private static final int FILE_COUNT = 6;
     /** Smaller files would be stored together, and read by one worker. */
     private static final int FILE_ROW_COUNT = 50_000;
@@ -61,7 +65,8 @@ class LookupVersionTest {
         }
         DuckDb.writeParquet(
                 data.resolve("customer/0.parquet"),
-                "SELECT range AS id, 'name ' || range AS name FROM range(%d)".formatted(CUSTOMER_COUNT));
+                "SELECT range AS id, 'name ' || range AS name, range %% 10 AS first_name, range // 10 AS last_name FROM range(%d)"
+                        .formatted(CUSTOMER_COUNT));
         for (int flag = 0; flag < 2; flag++) {
             DuckDb.writeParquet(
                     data.resolve("profile_" + flag + "/0.parquet"),
@@ -96,12 +101,37 @@ class LookupVersionTest {
             QueryRows.fetchAll(client, shapes.drawWrite(sql));
         }
 
-        Map<String, List<String>> actual = fetchRowsByLabel(seed % WRITE_INTERVAL == 0 ? "SELECT * FROM result" : sql);
+        assertRowsOfOneVersion(query, seed % WRITE_INTERVAL == 0 ? "SELECT * FROM result" : sql);
+    }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1, sum(flag) FROM sale JOIN PROFILE USING (id) JOIN customer USING (id) WHERE name = 'name 17'",
+                "SELECT 1, sum(flag) FROM sale JOIN PROFILE USING (id) JOIN customer USING (id) WHERE first_name = 7 AND last_name = 1",
+                "SELECT 1, sum(flag) FROM sale JOIN PROFILE USING (id) WHERE id = (SELECT id FROM customer WHERE name = 'name 17')",
+                "SELECT 1, sum(flag) FROM sale JOIN PROFILE USING (id) WHERE id IN (SELECT 17)",
+                "SELECT 1, sum(flag) FROM sale JOIN PROFILE USING (id) JOIN (VALUES (17), (-1)) v (id) USING (id)",
+                "SELECT first_name || '/' || last_name, sum(flag) FROM sale JOIN PROFILE USING (id) JOIN customer USING (id)"
+                        + " GROUP BY first_name, last_name",
+                "SELECT id, count(*) FROM sale WHERE sale_id IN (SELECT sale_id FROM sale JOIN PROFILE USING (id) WHERE flag = 1) GROUP BY id",
+                "SELECT s.id, sum(p.flag + q.flag) FROM sale s JOIN PROFILE p ON p.id = s.id JOIN PROFILE q ON q.id = s.id GROUP BY 1",
+                "SELECT s.id, sum(flag) FROM sale s JOIN PROFILE p ON p.id = s.id"
+                        + " WHERE p.id IN (SELECT id FROM PROFILE WHERE flag = 1) GROUP BY 1"
+            })
+    void indirectUsesOfTheKeySeeOneVersion(String query) throws IOException {
+        for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+            assertRowsOfOneVersion(query, query.replace("PROFILE", "profile"));
+        }
+    }
+
+    /** Compares the result of {@code sql} with those of {@code query} over the two stored tables. */
+    private static void assertRowsOfOneVersion(String query, String sql) throws IOException {
+        Map<String, List<String>> actual = fetchRowsByLabel(sql);
         Map<String, List<String>> first = fetchRowsByLabel(query.replace("PROFILE", "profile_0"));
         Map<String, List<String>> second = fetchRowsByLabel(query.replace("PROFILE", "profile_1"));
         assertThat(Sets.union(actual.keySet(), Sets.union(first.keySet(), second.keySet())))
-                .as(sql)
+                .as(query)
                 .isNotEmpty()
                 .allMatch(label -> Objects.equals(actual.get(label), first.get(label))
                         || Objects.equals(actual.get(label), second.get(label)));

@@ -39,6 +39,7 @@ import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,7 +184,10 @@ final class SubqueryBinder {
                 ErrorCode.UNSUPPORTED,
                 "Comparing NULL with the " + (filters.isEmpty() ? "" : "filtered ") + "keys of the lookup table '"
                         + lookup.table().name() + "' requires a scan. Exclude NULL or use EXISTS");
-        Relation passingRows = Relations.filter(lookup, filters);
+        // Column ids identify a lookup, and the search must not inherit the version rule of the comparison's own join.
+        Map<ColumnReference, ColumnReference> copies = new HashMap<>();
+        Scan searched = Relations.copyScan(lookup, columns, copies);
+        Relation passingRows = Relations.filter(searched, Scalars.substitute(filters, copies));
         if (filters.stream().anyMatch(Scalars::canFail)
                 || !Decorrelator.findFreeIds(passingRows).isEmpty()) {
             return error;
@@ -192,7 +196,7 @@ final class SubqueryBinder {
                 JoinKind.SEMI,
                 rows,
                 passingRows,
-                List.of(context.functions.bindOperator("=", key, requireNonNull(lookup.findLookupKey()))));
+                List.of(context.functions.bindOperator("=", key, requireNonNull(searched.findLookupKey()))));
         Expression key = replaceCastsWithTryCasts(probeKey);
         Expression hasMatch = inputs.stream()
                 .flatMap(input -> findStoredScans(input, key))

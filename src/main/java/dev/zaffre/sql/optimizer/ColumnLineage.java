@@ -25,7 +25,9 @@ import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +43,7 @@ final class ColumnLineage {
     private final BitSet testedIds = new BitSet();
     private final List<BitSet> links = new ArrayList<>();
     private final List<BitSet> identifierLinks = new ArrayList<>();
+    private final List<Scan> storedScans = new ArrayList<>();
 
     ColumnLineage(List<Relation> nodes, Estimator estimator) {
         this.estimator = estimator;
@@ -50,25 +53,36 @@ final class ColumnLineage {
             }
         }
         nodes.forEach(this::addNode);
+        storedScans.forEach(this::addSelfJoinLinks);
     }
 
-    /** Returns the ids of the columns that are connected to {@code column}. */
-    BitSet findRelatedIds(ColumnReference column) {
-        return findClosure(column, links);
-    }
-
-    /** As {@link #findRelatedIds}, but also connects the identifiers of one stored table, such as a customer's id and name. */
+    /**
+     * Returns the ids of the columns that are connected to {@code column}. That includes the identifiers of one stored table, such as a
+     * customer's id and name, and the two copies of each column in a self-join.
+     */
     BitSet findIdentifyingIds(ColumnReference column) {
-        return findClosure(column, concatenate(links, identifierLinks));
+        return findClosure(Expressions.findColumns(column), concatenate(links, identifierLinks));
     }
 
-    /** Returns whether a condition other than an equi-join reads the value of one of {@code ids}. */
-    boolean isTested(BitSet ids) {
-        return testedIds.intersects(ids);
+    /** Returns whether {@code node}, or a condition other than an equi-join, can tell the values of {@code identifyingIds} apart. */
+    boolean distinguishesValues(Relation node, BitSet identifyingIds) {
+        if (testedIds.intersects(identifyingIds) || findReadIds(node).intersects(identifyingIds)) {
+            return true;
+        }
+        // Columns may identify a row only together, as a first and a last name do.
+        BitSet keyIds = node instanceof Aggregate aggregate ? Relations.findIds(aggregate.keys()) : findReadIds(node);
+        BitSet selectingIds = findClosure(Relations.unite(keyIds, testedIds), links);
+        return storedScans.stream()
+                .filter(scan -> findIdentifierIds(scan).intersects(identifyingIds))
+                .anyMatch(scan -> identifiesRows(
+                        scan,
+                        scan.columns().keySet().stream()
+                                .filter(column -> selectingIds.get(column.index()))
+                                .toList()));
     }
 
     /** Returns the ids of the columns whose values the expressions of {@code node} read. */
-    BitSet findReadIds(Relation node) {
+    private BitSet findReadIds(Relation node) {
         if (!(node instanceof Aggregate aggregate)) {
             return findValueIds(Relations.listExpressions(node));
         }
@@ -82,8 +96,7 @@ final class ColumnLineage {
             case Scan scan -> addScan(scan);
             case Filter _ -> testedIds.or(findReadIds(node));
             case Join join -> addJoin(join);
-            case Extend extend ->
-                extend.assignments().forEach((column, value) -> addLink(column, findValueIds(List.of(value))));
+            case Extend extend -> extend.assignments().forEach(this::addAssignment);
             case Aggregate aggregate ->
                 aggregate.aggregations().forEach((column, call) -> addLink(column, findArgumentIds(call)));
             case Window window ->
@@ -98,8 +111,11 @@ final class ColumnLineage {
             case Expand expand -> addColumnLinks(expand.columns(), expand.projectionLists());
             case Relation.Unnest unnest ->
                 links.add(Relations.findIds(concatenate(unnest.columns(), List.of(unnest.source()))));
-            case Relation.Values _, Relation.Generated _, Relation.Recursion _ ->
+            case Relation.Values _ -> {
                 links.add(Relations.findOutputs(node));
+                testedIds.or(Relations.findOutputs(node));
+            }
+            case Relation.Generated _, Relation.Recursion _ -> links.add(Relations.findOutputs(node));
             case Relation.RandomColumn random -> addLink(random.column(), Relations.findIds(random.fields()));
             case Relation.Sort _,
                     Relation.Barrier _,
@@ -112,9 +128,40 @@ final class ColumnLineage {
     private void addScan(Scan scan) {
         testedIds.or(findReadIds(scan));
         if (scan.findLookupKey() == null) {
-            identifierLinks.add(Relations.findIds(scan.columns().keySet().stream()
-                    .filter(column -> estimator.countRowsPerKey(scan, List.of(column)) < MAX_ROWS_PER_IDENTIFIER)
-                    .toList()));
+            storedScans.add(scan);
+            identifierLinks.add(findIdentifierIds(scan));
+        }
+    }
+
+    /** Connected scans of one table may pair each row with itself, which equates the copies of all their columns. */
+    private void addSelfJoinLinks(Scan scan) {
+        BitSet connectedIds = findClosure(Relations.findOutputs(scan), links);
+        Map<String, BitSet> idsByName = new HashMap<>();
+        storedScans.stream()
+                .filter(other -> other.table().name().equals(scan.table().name())
+                        && Relations.findOutputs(other).intersects(connectedIds))
+                .flatMap(other -> other.columns().entrySet().stream())
+                .forEach(column -> idsByName
+                        .computeIfAbsent(column.getValue().name(), _ -> new BitSet())
+                        .set(column.getKey().index()));
+        identifierLinks.addAll(idsByName.values());
+    }
+
+    private BitSet findIdentifierIds(Scan scan) {
+        return Relations.findIds(scan.columns().keySet().stream()
+                .filter(column -> identifiesRows(scan, List.of(column)))
+                .toList());
+    }
+
+    private boolean identifiesRows(Scan scan, List<ColumnReference> columns) {
+        return estimator.countRowsPerKey(scan, columns) < MAX_ROWS_PER_IDENTIFIER;
+    }
+
+    /** A join with a constant selects rows as a comparison with it does. */
+    private void addAssignment(ColumnReference column, Expression value) {
+        addLink(column, findValueIds(List.of(value)));
+        if (Expressions.findColumns(value).isEmpty()) {
+            testedIds.set(column.index());
         }
     }
 
@@ -175,8 +222,8 @@ final class ColumnLineage {
         return Scalars.isCall(call, ScalarFunction.IS_NULL) || Scalars.isCall(call, ScalarFunction.IS_NOT_NULL);
     }
 
-    private static BitSet findClosure(ColumnReference column, List<BitSet> allLinks) {
-        BitSet ids = Expressions.findColumns(column);
+    private static BitSet findClosure(BitSet startIds, List<BitSet> allLinks) {
+        BitSet ids = (BitSet) startIds.clone();
         int previousCount = 0;
         while (ids.cardinality() > previousCount) {
             previousCount = ids.cardinality();

@@ -153,6 +153,7 @@ final class JoinGraph {
         if (join.kind() != JoinKind.SEMI
                 || join.conditions().size() != 1
                 || keys.isEmpty()
+                || JoinOrderer.requiresProbeKeys(createStep(join))
                 || leaves.stream()
                         .noneMatch(leaf -> leaf instanceof Scan scan
                                 && keys.getFirst()

@@ -374,6 +374,15 @@ final class JoinOrderer {
         return relation instanceof Scan scan && scan.table().lookupKey() != null;
     }
 
+    /** Returns whether {@code step} joins a lookup table on its key, and no filter of that table lists keys. */
+    static boolean requiresProbeKeys(Step step) {
+        ColumnReference key = findLookupKey(step);
+        return key != null
+                && step.right() instanceof Scan scan
+                && scan.filters().stream()
+                        .allMatch(filter -> listCandidateKeys(filter, scan, key).isEmpty());
+    }
+
     /** Returns the key column if {@code step} joins a lookup table on it. */
     private static @Nullable ColumnReference findLookupKey(Step step) {
         JoinKey key = JoinKey.findLookupKey(step.right(), step.conditions());

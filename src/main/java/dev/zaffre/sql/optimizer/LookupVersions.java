@@ -24,30 +24,31 @@ final class LookupVersions {
     /** One evaluation of a lookup join. */
     private static final class Lookup {
         private final Scan table;
-        private final BitSet relatedIds;
         private final BitSet identifyingIds;
 
         /** The lookups that produce its probe rows. */
         private final Set<Lookup> earlierLookups;
 
-        private Lookup(Scan table, ColumnLineage lineage, Set<Lookup> earlierLookups) {
+        private Lookup(Scan table, BitSet identifyingIds, Set<Lookup> earlierLookups) {
             this.table = table;
-            this.relatedIds = lineage.findRelatedIds(getKey());
-            this.identifyingIds = lineage.findIdentifyingIds(getKey());
+            this.identifyingIds = identifyingIds;
             this.earlierLookups = earlierLookups;
+        }
+
+        /** Returns this lookup for a consumer that gets none of its rows. */
+        private Lookup withoutRows() {
+            return new Lookup(table, new BitSet(), earlierLookups);
         }
 
         private ColumnReference getKey() {
             return requireNonNull(table.findLookupKey());
         }
 
-        /** Returns whether some rows of a key may pass this join, and others pass {@code other} instead. */
-        private boolean isAlternativeOf(Lookup other) {
+        /** Returns whether this join and {@code other} may look the same key up, side by side or in sequence. */
+        private boolean sharesKeysWith(Lookup other) {
             return !equals(other)
                     && table.table().equals(other.table.table())
-                    && identifyingIds.intersects(other.identifyingIds)
-                    && !earlierLookups.contains(other)
-                    && !other.earlierLookups.contains(this);
+                    && identifyingIds.intersects(other.identifyingIds);
         }
     }
 
@@ -85,23 +86,34 @@ final class LookupVersions {
             return requireNonNull(lookupsBySnapshot.get(snapshot));
         }
         Set<Lookup> lookups = Sets.newIdentityHashSet();
+        if (node instanceof Join join && isUncorrelatedTest(join)) {
+            lookups.addAll(analyzeNode(join.left(), lineage));
+            analyzeNode(join.right(), lineage).forEach(lookup -> lookups.add(lookup.withoutRows()));
+            return lookups;
+        }
         Relations.listInputs(node).forEach(input -> lookups.addAll(analyzeNode(input, lineage)));
         if (node instanceof Join join && JoinKey.findLookupKey(join.right(), join.conditions()) != null) {
-            lookups.add(new Lookup((Scan) join.right(), lineage, Set.copyOf(lookups)));
+            Scan table = (Scan) join.right();
+            BitSet identifyingIds = lineage.findIdentifyingIds(requireNonNull(table.findLookupKey()));
+            lookups.add(new Lookup(table, identifyingIds, Set.copyOf(lookups)));
         } else if (combinesRows(node)) {
-            BitSet readIds = lineage.findReadIds(node);
             pinLookups(lookups.stream()
-                    .filter(lookup -> lineage.isTested(lookup.relatedIds) || readIds.intersects(lookup.identifyingIds))
+                    .filter(lookup -> lineage.distinguishesValues(node, lookup.identifyingIds))
                     .toList());
         }
         return lookups;
+    }
+
+    /** Returns whether {@code join} only asks whether its right side has a row, which has one answer for all left rows. */
+    private static boolean isUncorrelatedTest(Join join) {
+        return !join.kind().emitsRightColumns() && join.conditions().isEmpty();
     }
 
     /** One node combines the rows of {@code lookups}, and can tell their keys apart. */
     private void pinLookups(List<Lookup> lookups) {
         for (Lookup lookup : lookups) {
             pinnedKeys.add(lookup.getKey());
-            if (lookups.stream().anyMatch(lookup::isAlternativeOf)) {
+            if (lookups.stream().anyMatch(lookup::sharesKeysWith)) {
                 sharedKeys.add(lookup.getKey());
                 // The probe rows of a shared join are evaluated twice: for their keys, and for the join.
                 lookup.earlierLookups.forEach(earlier -> sharedKeys.add(earlier.getKey()));

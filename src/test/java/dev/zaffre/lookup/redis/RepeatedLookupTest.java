@@ -189,6 +189,13 @@ class RepeatedLookupTest {
                 + condition.formatted("id NOT IN (SELECT id FROM customer WHERE age > 150)") + ")");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"position IN (1, 2, 199999) AND (id IS NULL OR %s)", "position < 3 AND %s"})
+    void totalsByKeyAfterNotInSearchNoFurtherKeys(String condition) throws IOException {
+        everyEvaluationSeesTheSameThreeRows("SELECT count(*) FROM (SELECT id FROM orders WHERE "
+                + condition.formatted("id NOT IN (SELECT id FROM customer WHERE age > 150)") + " GROUP BY id) t");
+    }
+
     /** A search of all keys would fail on the invalid age of customer 150000. */
     @ParameterizedTest
     @ValueSource(
