@@ -7,7 +7,7 @@
 | `WHERE c.name = '...'`, or a first and a last name | Conditions counted only on the key's own lineage, and identifiers only one column at a time | Groups and conditions use one set of identifying columns, and several columns may identify together |
 | `id IN (SELECT 17)`, or a join with `VALUES` | It was taken for a join | A constant counts as a condition |
 | `sale_id IN (SELECT sale_id FROM sale JOIN profile ...) GROUP BY customer_id` | Two scans of `customer_id` were unrelated | Connected scans of one table equate all their columns |
-| Two joins or `IN` tests with one lookup table, in sequence | Only joins side by side shared a version | All share a snapshot |
+| Two joins or `IN` tests with one lookup table, in sequence | Only joins side by side shared a version | All share a snapshot, and no aggregation moves below one of them |
 
 The last fix costs what the union's does: an image of all looked-up rows. Merging the two joins into one would avoid it, and is not built.
 

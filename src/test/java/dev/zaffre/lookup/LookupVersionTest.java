@@ -116,6 +116,8 @@ class LookupVersionTest {
                         + " GROUP BY first_name, last_name",
                 "SELECT id, count(*) FROM sale WHERE sale_id IN (SELECT sale_id FROM sale JOIN PROFILE USING (id) WHERE flag = 1) GROUP BY id",
                 "SELECT s.id, sum(p.flag + q.flag) FROM sale s JOIN PROFILE p ON p.id = s.id JOIN PROFILE q ON q.id = s.id GROUP BY 1",
+                "SELECT id, sum(t.flag) FROM (SELECT id, flag FROM sale JOIN PROFILE USING (id) UNION ALL SELECT id, NULL FROM sale) t"
+                        + " JOIN PROFILE q USING (id) WHERE q.flag = 1 GROUP BY id",
                 "SELECT s.id, sum(flag) FROM sale s JOIN PROFILE p ON p.id = s.id"
                         + " WHERE p.id IN (SELECT id FROM PROFILE WHERE flag = 1) GROUP BY 1"
             })

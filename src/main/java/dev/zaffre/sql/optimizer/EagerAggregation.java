@@ -150,6 +150,11 @@ record EagerAggregation(
     /** With {@code keepsGroups}, the groups of {@code earlyKeys} are those of {@code aggregate}, and need no second aggregation. */
     private boolean isEagerPlanCheaper(
             Aggregate aggregate, Join join, JoinKey lookupKey, List<ColumnReference> earlyKeys, boolean keepsGroups) {
+        // Only an aggregation above both joins makes them share a version, and their snapshot looks each key up once
+        // anyway.
+        if (versions.isShared((Scan) join.right())) {
+            return false;
+        }
         Relation input = join.left();
         KeyedRows rows = estimator.describeRows(input, earlyKeys);
         KeyedRows keys = estimator.describeRows(input, columns.list(findColumns(lookupKey.left())));
