@@ -46,7 +46,7 @@ public record PatchRelations(ViewDefinition definition, ColumnRegistry columns, 
      */
     public Rows listChangedGroups(RowChange change) {
         if (isSubtractable(definition)) {
-            return SignedRows.limitRows(computeDifference(change), ChangedGroups.MAX_GROUP_COUNT + 1);
+            return ListedRows.limitRows(computeDifference(change), ChangedGroups.MAX_GROUP_COUNT + 1, columns);
         }
         // A group with as many rows as before has the same ones, unless the change also adds rows.
         int keyCount = definition.keys().size();
@@ -54,7 +54,7 @@ public record PatchRelations(ViewDefinition definition, ColumnRegistry columns, 
         Rows before = computeGroups(change.before()).selectFirstColumns(keyCount + 1);
         SignedRows signed = new SignedRows(keyCount, columns);
         Rows counts = change.onlyRemovesRows() ? signed.subtractRows(after, before) : signed.addRows(after, before);
-        return SignedRows.limitRows(counts, ChangedGroups.MAX_GROUP_COUNT + 1);
+        return ListedRows.limitRows(counts, ChangedGroups.MAX_GROUP_COUNT + 1, columns);
     }
 
     /** Returns the stored rows that replace {@code states}, which has every row of the {@code groups} of a subtractable view. */

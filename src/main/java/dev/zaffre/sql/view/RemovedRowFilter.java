@@ -24,6 +24,9 @@ public record RemovedRowFilter(List<Column> columns, Expression condition) {
     /** A prime number of counts that fit the CPU's cache. */
     private static final int HASH_VALUE_COUNT = 65_521;
 
+    /** Each view scans the filter's column again, so a wider one would cost more than it saves. */
+    private static final int MAX_AVERAGE_BYTE_COUNT = 64;
+
     /** Runs a query, and returns its result. */
     public interface RowFetcher {
         List<List<Literal>> fetchRows(Function<ColumnRegistry, Rows> createRows);
@@ -32,11 +35,12 @@ public record RemovedRowFilter(List<Column> columns, Expression condition) {
     /**
      * Returns the filter for the at most {@link #MAX_ROW_COUNT} rows of {@code before} that are not in {@code after}, which has no other
      * rows. So the row count of a value is lower exactly if one of its rows was removed. It counts the hash values of the most selective
-     * column, and then only the values that have a changed hash.
+     * narrow column, and then only the values that have a changed hash.
      */
     public static RemovedRowFilter compute(TableSchema before, TableSchema after, RowFetcher fetcher) {
         Column column = after.columns().stream()
-                .filter(candidate -> isComparable(after, candidate, before))
+                .filter(candidate ->
+                        candidate.averageSize() <= MAX_AVERAGE_BYTE_COUNT && isComparable(after, candidate, before))
                 .max(Comparator.comparingLong(TableColumn::distinctCount))
                 .map(candidate -> ColumnRegistry.describe(after, candidate))
                 .orElse(null);

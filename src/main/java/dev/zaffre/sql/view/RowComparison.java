@@ -27,8 +27,8 @@ record RowComparison(
         Rows changed = new SignedRows(1 + comparedValues.size(), columns)
                 .subtractRows(countRows(after, columns), countRows(before, columns));
         List<ColumnReference> keys = changed.outputs().subList(0, 1);
-        return SignedRows.limitRows(
-                new Rows(new Relation.Aggregate(changed.relation(), keys, Map.of()), keys), maxKeyCount);
+        return ListedRows.limitRows(
+                new Rows(new Relation.Aggregate(changed.relation(), keys, Map.of()), keys), maxKeyCount, columns);
     }
 
     /** Returns the key, the compared values and a count of 1 for each row. */

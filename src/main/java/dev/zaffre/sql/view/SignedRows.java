@@ -24,10 +24,6 @@ record SignedRows(int keyCount, ColumnRegistry columns) {
                 ScalarFunction.NOT_EQUAL, number, Scalars.cast(Scalars.toLiteral(0), number.type()));
     }
 
-    static Rows limitRows(Rows rows, int maxRowCount) {
-        return new Rows(new Relation.Sort(rows.relation(), List.of(), 0, maxRowCount), rows.outputs());
-    }
-
     Rows subtractRows(Rows minuend, Rows subtrahend) {
         Map<ColumnReference, Expression> negations = new LinkedHashMap<>();
         List<ColumnReference> outputs = new ArrayList<>(subtrahend.outputs());

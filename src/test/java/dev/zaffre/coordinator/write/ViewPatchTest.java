@@ -141,6 +141,30 @@ class ViewPatchTest {
     }
 
     @Test
+    void aLongColumnDoesNotIdentifyTheRemovedRows() {
+        views.fetchRows(
+                "CREATE TABLE t AS SELECT id % 50 AS k, id || repeat('x', 20000) AS body FROM sales WHERE id < 2000");
+        views.fetchRows("CREATE MATERIALIZED VIEW v AS SELECT k % 2, count(*) AS n FROM t GROUP BY 1");
+
+        assertThat(measureMetric(AGGREGATED_ROWS, "DELETE FROM t WHERE k < 8")).isZero();
+
+        assertThat(views.fetchRows("SELECT n FROM v")).containsExactly("[840]", "[840]");
+    }
+
+    @Test
+    void changedGroupsWithTooManyBytesAreAggregatedAgain() {
+        views.fetchRows("CREATE TABLE t AS SELECT id, id || repeat('x', 20000) AS body FROM sales WHERE id < 2000");
+        views.fetchRows("CREATE MATERIALIZED VIEW v AS SELECT body, count(*) AS n FROM t GROUP BY 1");
+
+        assertThat(measureMetric(AGGREGATED_ROWS, "DELETE FROM t WHERE id < 10"))
+                .isZero();
+        assertThat(measureMetric(AGGREGATED_ROWS, "DELETE FROM t WHERE id < 300"))
+                .isEqualTo(1_700);
+
+        assertThat(views.getSummary("v").rowCount()).isEqualTo(1_700);
+    }
+
+    @Test
     void sumsEnterAndLeaveTheirOverflowColumn() {
         views.fetchRows(
                 "CREATE TABLE t WITH (file_rows = 1000) AS SELECT id, store, (CASE WHEN id < 14 THEN 9e17 WHEN id < 21"
