@@ -78,7 +78,14 @@ final class ViewReviser {
             List<Rewrite> rewrites,
             Map<Long, Long> originsByFileId,
             Map<LongSet, CompletableFuture<RemovedRowFilter>> removalFilters,
-            Runnable releaseLocks) {}
+            Runnable releaseLocks) {
+        /** Returns the view {@code name} of {@code after} as it was before; absent if the update gives it that name. */
+        @Nullable
+        ViewCoverage findEarlierView(String name) {
+            ViewCoverage view = before.getTables().findView(name);
+            return view != null && getEntryId(before, name) == getEntryId(after, name) ? view : null;
+        }
+    }
 
     /** The work of the background maintenance: {@code discardedUnits} are aggregated again from their fact files. */
     record Request(List<CoverageUnit> discardedUnits, List<List<CoverageUnit>> merges) {
@@ -126,7 +133,7 @@ final class ViewReviser {
 
     /** Returns whether the update is a small append, or does not change the rows that the view reads. */
     boolean isUnaffected(Attempt attempt) {
-        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        ViewCoverage before = attempt.findEarlierView(viewName);
         ViewCoverage after = attempt.after.getTables().findView(viewName);
         if (after == null || before == null || cause != Cause.TABLE_CHANGE) {
             return after == null;
@@ -166,7 +173,7 @@ final class ViewReviser {
     /** An append may widen a column, which must not fail. Only a replacement can remove one. */
     private @Nullable ViewDefinition rebindView(Attempt attempt, ViewCoverage view) {
         try {
-            ViewCoverage earlier = requireNonNullElse(attempt.before.getTables().findView(viewName), view);
+            ViewCoverage earlier = requireNonNullElse(attempt.findEarlierView(viewName), view);
             return planner.rebindView(
                     attempt.after,
                     view.getDefinition(),
@@ -216,7 +223,7 @@ final class ViewReviser {
             nextUnits.removeAll(request.discardedUnits);
             applyMerges(attempt, view, units, nextUnits, builtUnits);
         }
-        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        ViewCoverage before = attempt.findEarlierView(viewName);
         if (cause == Cause.TABLE_CHANGE && keepsLayout && attempt.rewrites.isEmpty()) {
             builtUnits.addAll(patchUnits(attempt, requireNonNull(before), view, keepsUnits));
             nextUnits.addAll(Lists.transform(builtUnits, BuiltUnit::unit));
@@ -304,7 +311,7 @@ final class ViewReviser {
     /** Returns the units after the rewrites of the fact table. It first covers the uncovered inputs, so that no unit breaks. */
     private List<CoverageUnit> transferCoverage(
             Attempt attempt, ViewCoverage view, UnitBuilder units, List<BuiltUnit> builtUnits) {
-        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        ViewCoverage before = attempt.findEarlierView(viewName);
         if (before == null || attempt.rewrites.isEmpty() || !view.isCurrent() || !view.hasBrokenUnit()) {
             return view.getIntactUnits();
         }
@@ -393,7 +400,7 @@ final class ViewReviser {
                     .flatMap(fact -> fact.getIndex().getParts().stream())
                     .flatMap(part -> part.getCompactionCandidates().stream())
                     .forEach(file -> fileIds.add(file.fileId()));
-            ViewCoverage before = attempt.before.getTables().findView(viewName);
+            ViewCoverage before = attempt.findEarlierView(viewName);
             if (before != null) {
                 fileIds.addAll(collectFileIds(before.getPendingFiles()));
             }

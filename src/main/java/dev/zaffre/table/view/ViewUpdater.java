@@ -164,8 +164,6 @@ public final class ViewUpdater implements UpdateExtension {
             }
             // A concurrent commit could otherwise merge the states of a file that this one removes into a large unit.
             update.requireUnchanged(EntryKind.TABLE, name);
-            Cause cause = before.getTables().findView(name) == null ? Cause.CREATION : Cause.TABLE_CHANGE;
-            ViewReviser reviser = revisersByName.computeIfAbsent(name, _ -> createReviser(name, cause, Request.NONE));
             String factName = view.getDefinition().getFactTableName();
             Attempt attempt = new Attempt(
                     before,
@@ -174,6 +172,8 @@ public final class ViewUpdater implements UpdateExtension {
                     update.getFileOrigins(),
                     removalFilters,
                     () -> beginAggregation.accept(factName));
+            Cause cause = attempt.findEarlierView(name) == null ? Cause.CREATION : Cause.TABLE_CHANGE;
+            ViewReviser reviser = revisersByName.computeIfAbsent(name, _ -> createReviser(name, cause, Request.NONE));
             if (!reviser.isUnaffected(attempt)) {
                 revisions.put(
                         view,

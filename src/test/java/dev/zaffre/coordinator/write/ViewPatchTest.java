@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -111,6 +113,23 @@ class ViewPatchTest {
                         views.assertResult("v_" + kind, template.formatted("(SELECT * FROM t LIMIT 100000000)", kind)));
             }
         }
+    }
+
+    @Test
+    void aViewThatTakesTheNameOfAnotherGetsNoneOfItsUnits() throws SQLException {
+        String template = "SELECT day, max(amount), count(*) FROM sales WHERE amount > %d GROUP BY 1";
+        views.fetchRows("CREATE MATERIALIZED VIEW v AS " + template.formatted(5_000));
+        views.fetchRows("CREATE MATERIALIZED VIEW w AS " + template.formatted(0));
+
+        try (Connection connection = SqlSessions.connect(views.cluster.nodes.getUrl())) {
+            SqlSessions.execute(
+                    connection,
+                    "BEGIN; DROP MATERIALIZED VIEW v; ALTER MATERIALIZED VIEW w RENAME TO v;"
+                            + " DELETE FROM sales WHERE id = 5; COMMIT");
+        }
+
+        assertThat(views.countUncoveredRows("v")).isZero();
+        views.assertResult("v", template.formatted(0));
     }
 
     @Test
