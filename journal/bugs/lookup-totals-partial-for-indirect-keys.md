@@ -9,7 +9,7 @@
 | `sale_id IN (SELECT sale_id FROM sale JOIN profile ...) GROUP BY customer_id` | Two scans of `customer_id` were unrelated | Connected scans of one table equate all their columns |
 | Two joins or `IN` tests with one lookup table, in sequence | Only joins side by side shared a version | All share a snapshot, and no aggregation moves below one of them |
 
-The last fix costs what the union's does: an image of all looked-up rows. Merging the two joins into one would avoid it, and is not built.
+The last fix costs what the union's does: an image of all looked-up rows. With 4M sales and 500,000 keys, the workers' CPU rose from 1.48 to 1.69 s (medians of five warm executions, one series each, loaded machine). Merging the two joins into one would avoid it, and is not built.
 
 The fixes exposed a second fault. The search that decides `NULL NOT IN (...)` counted as a join whose rows are combined, so a total by customer over 100 rows
 looked up 2M keys instead of 99. The search now has its own column ids, and an uncorrelated existence test passes no rows on.
