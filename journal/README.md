@@ -18,6 +18,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Hash aggregation](aggregation.md)
 - [Aggregations with millions of groups](partitioned-aggregation.md)
 - [Sort, top-N and merge](sort.md)
+- [The cost of a shuffle](shuffle-cost.md)
 - [A large ORDER BY: merge or range partitions](large-order-by.md)
 - [Window functions and ordered aggregates](windows.md)
 - [A recursive query is a loop inside one task](recursion-in-one-pipeline.md)
@@ -38,6 +39,9 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Query shapes outside the retail workload](query-shapes.md)
 - [Cliffs of ad hoc queries](ad-hoc-cliffs.md)
 - [Evaluating a reused expression once](shared-operands.md)
+- [Estimates, join order and the choice of images](estimates-and-join-order.md)
+- [Errors in the columns of a stored WITH query](deferred-errors.md)
+- [SQLSTATEs](sql-states.md)
 
 ## Joins
 
@@ -48,6 +52,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Joins as cached columns of the scan](join-index.md)
 - [Skipping blocks by a joined column](joined-column-summaries.md)
 - [Joins of two large inputs](partitioned-joins.md)
+- [Runtime filters](runtime-filters.md)
 
 ## Lookup tables
 
@@ -55,6 +60,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [One lookup row for each group](one-lookup-row-per-group.md)
 - [One word for a cached lookup row](packed-lookup-cache.md)
 - [The cost of a cached lookup](cheaper-lookup-hit.md)
+- [The cost of a lookup that misses](lookup-misses.md)
+- [What the owners of keys save](lookup-owners.md)
 - [Invalidating lookup rows by key, and owners of keys](lookup-invalidation.md)
 - [Starting a query's barrier at its submission](lookup-barrier-from-submission.md)
 - [Copying lookup caches between workers](lookup-cache-copies.md)
@@ -80,6 +87,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Verifying files in the background](scrubbing.md)
 - [Writing and changing layouts by partition](layouts-by-partition.md)
 - [Coverage of materialized views](view-coverage.md)
+- [Maintaining views by their difference](view-differences.md)
+- [Restoring the order of `cluster_join`](joined-order-repair.md)
 - [Answering queries from materialized views](view-rewriting.md)
 - [What a view keeps of its creation](view-binding.md)
 
@@ -91,12 +100,14 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [The load history](load-history.md)
 - [Source identity](source-identity.md)
 - [Loads convert exactly, or refuse](exact-loads.md)
+- [CSV inference refuses instead of guessing](csv-without-guesses.md)
 - [Loads from S3, Iceberg and Delta Lake, and exports](external-sources.md)
 - [Transactions as operations that are applied again](transactions.md)
 - [UPDATE and DELETE without row ids](updates-without-row-ids.md)
 - [Row ids for UPDATE, DELETE and MERGE](row-ids.md)
 - [Operations keep the objects that their statements saw](bound-operations.md)
 - [A write that loses gets its turn through the log](table-reservations.md)
+- [Appends commit in groups](group-commit.md)
 - [Deleting files beside open transactions](deletion-beside-transactions.md)
 
 ## Results and clients
@@ -140,6 +151,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Leases during an election on slow disks](lease-expiry-notice.md)
 - [Internal transport](transport.md)
 - [Dispatch and shuffles in large clusters](large-clusters.md)
+- [Shuffles with a reducer for each core](wide-shuffles.md)
 - [Adding and draining workers](draining.md)
 - [Messages across releases](rolling-upgrades.md)
 - [The cluster version](cluster-version.md)
@@ -149,6 +161,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 ## Failures
 
 - [One failure policy](failure-policy.md)
+- [One table of plan fallbacks](plan-fallbacks.md)
 - [Resuming a partly delivered result](resuming.md)
 - [Hedging and partial retry](hedging.md)
 - [Results that outlive their coordinator](durable-results.md)
@@ -172,6 +185,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [The comparison with tuned DuckDB](tuned-peers.md)
 - [77 queries before and after segments](query-regressions.md)
 - [Cost of the fixes](cost-of-the-fixes.md)
+- [The `live` mix, and where its time goes](live-mix.md)
+- [The costs of small inserts and product changes](live-costs.md)
 - [The changes of two releases in detail](changes-in-detail.md)
 - [30, 300 and 1,000 machines, before segments and hedging](thousand-machines.md)
 - [100 machines, with segments and hedging](hundred-machines.md)

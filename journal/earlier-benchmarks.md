@@ -164,3 +164,21 @@ The sizes are those before any query, so they exclude join indexes and images.
   replacing every row of `product`; the peers on `steady`.
 - On these commits: Trino, `saturation`, capacity, tenfold growth, one row by key, JSON and CSV exports, peak memory, and the
   comparison with the baseline `095a44b`. The [journal](first-release-benchmarks.md) has their earlier figures.
+
+## `775477a1` against `e4b84e15`
+
+`775477a1` ran alternately with the release `e4b84e15`, three times each on new data and with the default settings: `bench steady` for 20 s
+after 45 s from a cold start, and then `bench single`. None of 520 checked answers was wrong. The virtual cores waited 22 and 35 s for their host in
+the first two runs of `e4b84e15`, and at most 8 s in the others.
+
+| measure | `775477a1` | `e4b84e15` |
+| --- | --- | --- |
+| Dashboard p50, ms | 13.9, 12.9, 12.9 | 13.2, 13.1, 12.3 |
+| Dashboard p99, ms | 34.2, 31.5, 30.0 | 49.0, 28.4, 26.5 |
+| Analyst first page p99, s | 0.41, 0.28, 0.28 | 0.38, 0.22, 0.31 |
+| Slow exports' first page p99, s | 6.1, 6.8, 5.7 | 14, 12, 11 |
+| A2 alone, ms | 202, 195, 177 | 109, 119, 107 |
+| `cluster start` with the import, s | 27, 27, 24 | 27, 31, 25 |
+
+The median dashboard p99 is 11% higher, within the spread of the runs. **A2 takes 1.8 times as long.** A group sees
+[one version of its lookup row](one-lookup-row-per-group.md#cost), for which A2 scans its sales twice.
