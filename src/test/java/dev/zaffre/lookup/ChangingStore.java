@@ -28,10 +28,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Serves {@code profile (id, flag)}. Each read of a row draws its flag anew, as 0 or 1, so every barrier reports a gap. */
+/** Serves {@code profile (id, flag, email)}. Each read of a row draws its flag anew, as 0 or 1, so every barrier reports a gap. */
 final class ChangingStore implements AutoCloseable {
     private static final TableSchema SCHEMA = new TableSchema(
-            "profile", "1", List.of(describeColumn("id"), describeColumn("flag")), /* rowCount= */ 50_000, "id");
+            "profile",
+            "1",
+            List.of(
+                    describeColumn("id", Type.BIGINT),
+                    describeColumn("flag", Type.BIGINT),
+                    describeColumn("email", Type.VARCHAR)),
+            /* rowCount= */ 50_000,
+            "id");
 
     private final Transport transport = new Transport(TestNodes.createOptions("store", Map.of()), new Metrics());
     private final MemoryPool pool = new MemoryPool("store", 64 << 20);
@@ -73,8 +80,9 @@ final class ChangingStore implements AutoCloseable {
             for (int index = 0; index < keys.rowCount(); index++) {
                 long key = keys.getColumn(0).getLong(index);
                 long flag = Hashing.mix(Hashing.mix(key) + readCountsByKey.merge(key, 1L, Long::sum)) & 1;
+                Map<String, Object> valuesByColumn = Map.of("id", key, "flag", flag, "email", key + "@example.com");
                 List<Object> row = new ArrayList<>();
-                columns.forEach(column -> row.add(column.name().equals("id") ? key : flag));
+                columns.forEach(column -> row.add(valuesByColumn.get(column.name())));
                 row.add(LookupResult.FOUND);
                 rows.appendJavaRow(row);
             }
@@ -82,7 +90,7 @@ final class ChangingStore implements AutoCloseable {
         }
     }
 
-    private static TableColumn describeColumn(String name) {
-        return new TableColumn(name, Type.BIGINT, 0, Long.BYTES, null, null);
+    private static TableColumn describeColumn(String name, Type type) {
+        return new TableColumn(name, type, 0, Long.BYTES, null, null);
     }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs generated queries over a store that changes on every read. The rows of each customer must equal those that the query gives for a
@@ -57,8 +58,9 @@ class LookupVersionTest {
         for (int index = 0; index < FILE_COUNT; index++) {
             DuckDb.writeParquet(
                     data.resolve("all_sales/" + index + ".parquet"),
-                    "SELECT range * %d + %d AS sale_id, range // 4 AS id, range %% 4 AS day, 1 + range %% 3 AS amount FROM range(%d)"
-                            .formatted(FILE_COUNT, index, FILE_ROW_COUNT));
+                    "SELECT range * %d + %d AS sale_id, range // 4 AS id, range %% 4 AS day, 1 + range %% 3 AS amount,"
+                                    .formatted(FILE_COUNT, index)
+                            + " range AS order_id, range // 2 AS card_id FROM range(%d)".formatted(FILE_ROW_COUNT));
             DuckDb.writeParquet(
                     data.resolve("visit/" + index + ".parquet"),
                     "SELECT range AS id FROM range(%d)".formatted(VISITOR_COUNT));
@@ -70,7 +72,8 @@ class LookupVersionTest {
         for (int flag = 0; flag < 2; flag++) {
             DuckDb.writeParquet(
                     data.resolve("profile_" + flag + "/0.parquet"),
-                    "SELECT range AS id, %d::BIGINT AS flag FROM range(%d)".formatted(flag, 2 * CUSTOMER_COUNT));
+                    "SELECT range AS id, %d::BIGINT AS flag, range || '@example.com' AS email FROM range(%d)"
+                            .formatted(flag, 2 * CUSTOMER_COUNT));
         }
         store = new ChangingStore();
         cluster = TestCluster.start(
@@ -125,6 +128,43 @@ class LookupVersionTest {
         for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
             assertRowsOfOneVersion(query, query.replace("PROFILE", "profile"));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A total by a unique looked-up column is partial, because its rows see different profile versions",
+            withExceptions = AssertionError.class)
+    void totalsByEmailAreComplete() throws IOException {
+        assertTotalsOfOneVersion("email", "email");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A total by a customer's order is partial, because its rows see different profile versions",
+            withExceptions = AssertionError.class)
+    void totalsByOrderAreComplete() throws IOException {
+        assertTotalsOfOneVersion("order_id", "order_id");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A total by a customer's card is partial, because its rows see different profile versions",
+            withExceptions = AssertionError.class)
+    void totalsByCardAreComplete() throws IOException {
+        assertTotalsOfOneVersion("card_id", "card_id");
+    }
+
+    /** Each value of {@code column} belongs to one customer, and has rows in every file of {@code all_sales}. */
+    @ParameterizedTest
+    @ValueSource(strings = {"email", "order_id", "card_id"})
+    void totalsByACustomerSpecificColumnAndTheKeyAreComplete(String column) throws IOException {
+        assertTotalsOfOneVersion(column, column + ", id");
+    }
+
+    private static void assertTotalsOfOneVersion(String labelColumn, String groupColumns) throws IOException {
+        String query = "SELECT %s, sum(amount) FROM sale JOIN PROFILE USING (id) WHERE flag = 1 GROUP BY %s"
+                .formatted(labelColumn, groupColumns);
+        assertRowsOfOneVersion(query, query.replace("PROFILE", "profile"));
     }
 
     /** Compares the result of {@code sql} with those of {@code query} over the two stored tables. */
