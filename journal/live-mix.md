@@ -117,3 +117,63 @@ In that run, the batches that waited grew from 370 to 551, and the files stayed 
 5. Ad hoc queries cost almost nothing at 274,000 sales a day, so this host says nothing about their cost at full size.
 
 Even in `steady`, computing is only 9 to 17% of a typical dashboard, and 39 to 50% precedes its launch.
+
+## Second measurement
+
+`one_host.py` ran on `d979f417` with its defaults, on the same kind of host, **once** with the layout and then **once** with plain tables: `steady` for 30 s after 60 s, and `live` for 40 s after 60 s.
+Product changes, corrections and erasures started 20 s apart. Both the build and the warm-up differ from the first measurement, so no gain can be attributed to one change.
+
+**What went wrong.**
+
+- The run with the layout reached my timeout of 470 s, after `bench live` had printed its report. Its `live` answers were not checked, and it has no breakdown. Its dashboard p50 and count of failed queries in `live` were not kept.
+- The virtual cores waited 78 s for their host in that run, and 36 s in the plain run, which took 358 s.
+
+| measure, ms | plain tables | `layout.sql` | bound |
+| --- | --- | --- | --- |
+| Dashboard p99 | 66 | 103 | 250: met; the target of 40 on one host: missed |
+| Analyst first page p99 | 2,769 | 2,845 | 3,000: met |
+| Ad hoc p50; p95 | 26; 73 | 36; 118 | 5,000; 30,000: met |
+| Ad hoc refusals, count | 0 | 0 | 0: met |
+| Ingestion p99 | 1,288 | 9,505 | 2,000: met on plain tables, missed with the layout |
+| The slower of two product changes | 58,933 | 125,885 | 60,000: met on plain tables, missed with the layout |
+| The slower of two corrections | 746 | 7,200 | 30,000: met |
+| The slower of two erasures | 2,555 | 55,109 | 600,000: met |
+
+On plain tables, the product change met its bound by 2% and the analysts by 8%; with the layout, the analysts met theirs by 5%. One run does not show that these hold.
+
+| | plain tables | `layout.sql` |
+| --- | --- | --- |
+| `steady`: dashboard p50 / p99, ms; the target for p99 is 15 | 14 / 42: missed | 11 / 33: missed |
+| `steady`: analysts' first page p50 / p99, ms | 41 / 512 | 37 / 233 |
+| `steady`: checked answers; wrong; failed queries | 109 of 160; 0; 0 | 112 of 157; 0; 0 |
+| `live`: checked answers; wrong; failed queries | 22 of 218; 0; 0 | None of 218; unknown; not kept |
+| `live`: dashboard p50, ms | 23 | Not kept |
+| `live`: the first; second product change, s | 43; 59 | 82; 126 |
+| `live`: the first; second erasure, s | 2.0; 2.6 | 28; 55 |
+| `live`: waiting batches, sampled every 4 s | 42 to 49 | 42 to 67, then 154 and 234 in the last two samples |
+| `live`: files of sales; other files | 508 to 671; 20 | 806 to 1,004; 2,332 to 2,351 |
+| `live`: cores of the coordinator; of the workers | 2.6; 9.2 | 2.4; 11.1 |
+
+The breakdown of `live` on plain tables has the units of the first measurement.
+
+| query | time / limit | planned | launched | half / last worker ended | states, % | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| D1 | 23 / 2.3 | 5.6 | 6.1 | 16 / 21 | before 36, computing 17, start 14, queue 13 | start in transit |
+| D1, slowest 1% | 66 / 8.4 | 13 | 14 | 49 / 73 | before 27, queue 23, preparing 14, computing 12 | queue |
+| D2 | 23 / 1.7 | 4.9 | 5.3 | 17 / 21 | before 31, start 15, computing 13, queue 12 | start in transit |
+| D2, slowest 1% | 64 / 7.6 | 21 | 24 | 62 / 71 | before 42, other workers 12, preparing 9, queue 9 | JVM pause |
+| D3 | 22 / 7.2 | 5.5 | 6.0 | 17 / 20 | before 35, barrier 16, start 13, preparing 12 | barrier |
+| D3, slowest 1% | 53 / 13 | 24 | 25 | 39 / 56 | before 58, start 13, queue 7, core taken 6 | start in transit |
+| D4 | 25 / 6.7 | 5.3 | 14 | 20 / 24 | before 68, start 10, computing 6, preparing 5 | start in transit |
+| D4, slowest 1% | 73 / 12 | 14 | 46 | 68 / 74 | before 70, start 8, other workers 7, queue 6 | start in transit |
+| A1 | 60 / 18 | 3.2 | 5.4 | 48 / 61 | computing 59, queue 15, before 11, core taken 4 | more work |
+| A1, slowest 1% | 438 / 40 | 9.0 | 9.5 | 368 / 505 | queue 67, computing 20, core taken 5, pause 3 | queue |
+| A2 | 291 / 72 | 4.1 | 161 | 272 / 284 | before 59, computing 16, queue 13, other workers 4 | more work |
+| A2, slowest 1% | 2,822 / 73 | 2.5 | 1,521 | 2,769 / 2,812 | before 55, queue 23, other workers 17, computing 2 | queue |
+| A3 | 29 / 16 | 2.9 | 3.7 | 18 / 23 | computing 37, queue 21, before 20, start 9 | queue |
+| A3, slowest 1% | 101 / 23 | 3.1 | 3.5 | 103 / 113 | queue 59, computing 21, core taken 9, before 4 | queue |
+| ad hoc | 26 / 9.3 | 6.4 | 8.2 | 19 / 23 | before 42, computing 28, start 9, store 6 | more work |
+| ad hoc, slowest 1% | 96 / 11 | 8.2 | 44 | 135 / 138 | before 33, queue 33, computing 12, core taken 7 | image |
+
+Of the 16 cores, `live` on plain tables used 9.7 in user mode and 2.1 in the kernel, and left 3.7 idle. Tasks of A2 took 1.93, of table writes 0.78 and of image builds 0.38.
+The median recorded `INSERT` took 113 ms for 1 ms of worker CPU, and a `MERGE` 39 s for 25 s of CPU. A typical D4 was planned after 5.3 ms but launched after 14 ms; in `steady` those were 4.3 and 5.2 ms.
