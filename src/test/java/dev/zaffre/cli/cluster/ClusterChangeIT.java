@@ -54,6 +54,8 @@ class ClusterChangeIT {
                         "--set=node.warm_up=0",
                         "--set=spool.memory_limit=2MB",
                         "--set=spool.disk_limit=2MB",
+                        // With more spill space, a coordinator takes an export's rows and releases its workers.
+                        "--set=execution.spill_limit=2MB",
                         "--set=storage.restore_delay=2s",
                         "--set=storage.report_interval=500ms")
                 .assertSuccess();
