@@ -228,6 +228,28 @@ class RecoveryTest {
         assertValidRows(sql, supersetSql, rows, isComplete);
     }
 
+    /** The loss may come before, during or after the coordinator's spill of the remaining rows. */
+    @ParameterizedTest
+    @MethodSource("listDeferredStatements")
+    void aDeferredResultThatItsCoordinatorSpillsIsExactOrFailsExplicitly(String sql, String supersetSql)
+            throws IOException {
+        startDeferringCluster(sql, Map.of());
+        List<String> rows = new ArrayList<>();
+        boolean isComplete = true;
+
+        try (Query query = client.submit(QueryRequest.of(sql))) {
+            QueryRows.appendPage(query, rows, 7_777);
+            cluster.stopNode("worker-0");
+            QueryRows.appendRemainingPages(query, rows);
+        } catch (ZaffreException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.WORKER_LOST);
+            assertThat(e).hasMessageContaining("spool.disk_limit");
+            isComplete = false;
+        }
+
+        assertValidRows(sql, supersetSql, rows, isComplete);
+    }
+
     @ParameterizedTest
     @MethodSource("listDeferredStatements")
     void aDeferredResultIsExactAfterLossesBeforeItsFirstFetch(String sql, String supersetSql) throws IOException {

@@ -135,12 +135,14 @@ final class RackRewriteTest {
         startCluster();
         startInSecondRack("worker-3");
         cluster.fetchRows(CREATION);
+        List<String> storedRows = cluster.fetchRows("SELECT * FROM t ORDER BY id");
         secondRack.remove("worker-3").close();
 
         for (String sql : List.of(ALTERATION, RENAMING, DELETION, UPDATE, MERGE)) {
             QueryRows.assertFailure(ErrorCode.DATA_UNAVAILABLE, () -> cluster.fetchRows(sql));
         }
 
+        assertThat(cluster.fetchRows("SELECT * FROM t ORDER BY id")).isEqualTo(storedRows);
         drainWorker("worker-3");
         cluster.fetchRows(DELETION);
         cluster.fetchRows(ALTERATION);
@@ -148,7 +150,7 @@ final class RackRewriteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {ALTERATION, RENAMING, UPDATE, MERGE})
+    @ValueSource(strings = {ALTERATION, RENAMING, DELETION, UPDATE, MERGE})
     void aRewriteWaitsForARestartOfTheSecondRackWithoutDelayingInserts(String sql) throws IOException {
         startCluster();
         startInSecondRack("worker-3");
@@ -165,7 +167,8 @@ final class RackRewriteTest {
             QueryRows.appendRemainingPages(rewrite, new ArrayList<>());
         }
 
-        assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[5001]");
+        assertThat(cluster.fetchRows("SELECT count(*) FROM t"))
+                .containsExactly(sql.equals(DELETION) ? "[5000]" : "[5001]");
     }
 
     @Test
